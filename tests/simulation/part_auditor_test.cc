@@ -60,6 +60,15 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
     schedule_callback(1ms, [done, status] { done(status); });
   }
 
+  void verify_frame(ManifestPtr, std::function<void(Status)> done) override {
+    Status status;
+    if (parts_after_read_) {
+      parts_ = *std::exchange(parts_after_read_, std::nullopt);
+      status = Error{ErrorCode::kDataLoss, "the parts are corrupt"};
+    }
+    schedule_callback(1ms, [done, status] { done(status); });
+  }
+
   // Returns the status 60 s after `auditor` has got placement_.
   LogStatus audit_placement(PartAuditor& auditor) {
     auditor.set_placement(std::make_shared<const Placement>(*placement_));
@@ -85,6 +94,8 @@ class PartAuditorTest : public testing::Test, public AuditEnvironment {
   std::shared_ptr<Placement> placement_ = std::make_shared<Placement>();
   std::vector<ManifestPtr> manifests_;
   std::map<NodeId, std::vector<PartInfo>> parts_;
+  // If it is set, the next read of a frame fails, and the holders then list these parts.
+  std::optional<std::map<NodeId, std::vector<PartInfo>>> parts_after_read_;
   bool has_repaired_second_frame_ = false;
   bool fails_first_frame_repairs_ = true;
   PartLosses losses_;
@@ -203,6 +214,21 @@ TEST_F(PartAuditorTest, DrainWaitsForTheRemainingPartsOfALostGroup) {
   EXPECT_EQ(std::ranges::count(audit_placement(auditor).storing_nodes, 4), 1);
   fails_first_frame_repairs_ = false;
   EXPECT_EQ(std::ranges::count(audit_placement(auditor).storing_nodes, 4), 0);
+}
+
+TEST_F(PartAuditorTest, RestartedHolderThatListsCorruptPartsEndsNoAcceptance) {
+  const auto all_parts = parts_;
+  accept_loss_of_first_frame();
+  const LogConfig config;
+  RateLimiter limiter(config.repair_bytes_per_second);
+  PartAuditor auditor(0, 1, config, std::make_shared<const Placement>(*placement_), *this, limiter);
+  EXPECT_EQ(audit_placement(auditor).degraded_segment_count, 0);
+
+  parts_after_read_ = std::exchange(parts_, all_parts);
+  ++placement_->nodes[0].incarnation;
+
+  EXPECT_EQ(audit_placement(auditor).degraded_segment_count, 0);
+  EXPECT_EQ(losses_.confirmed, (std::vector<OffsetRange>{{0, kFramePacketCount}}));
 }
 
 TEST_F(PartAuditorTest, GroupWhosePartsHaveReturnedIsProtectedAgain) {

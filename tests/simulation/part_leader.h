@@ -44,6 +44,9 @@ class PartLeader final : private AuditEnvironment {
   // The simulation accepts no loss.
   [[nodiscard]] PartLosses get_part_losses() const override { return {}; }
   void store_part_losses(PartLosses) override {}
+  void verify_frame(ManifestPtr, std::function<void(Status)>) override {
+    TRAFMAT_CHECK(false, "no frame is lost");
+  }
   void read_manifests(OffsetRange range, std::function<void(Result<ManifestBatch>)> done) override;
   void call_holder(NodeId node, AuditRequest request,
                    std::function<void(Result<AuditResponse>)> done) override;

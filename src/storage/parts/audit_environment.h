@@ -52,6 +52,8 @@ class AuditEnvironment {
                            std::function<void(Result<AuditResponse>)> done) = 0;
   // Makes repair.target read or compute the part, and store it as relocated.
   virtual void repair_part(const PartRepair& repair, std::function<void(Status)> done) = 0;
+  // Reads or computes every data part. A holder stops listing a part that it finds corrupt.
+  virtual void verify_frame(ManifestPtr manifest, std::function<void(Status)> done) = 0;
 };
 
 }  // namespace trafmat

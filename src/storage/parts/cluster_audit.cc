@@ -227,6 +227,10 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
              });
   }
 
+  void verify_frame(ManifestPtr manifest, std::function<void(Status)> done) override {
+    run_task(owner_.frame_verifier_(std::move(manifest)), std::move(done));
+  }
+
   ClusterAudit& owner_;
   const LeaderAccess access_;
   const FeedId feed_;
@@ -236,12 +240,13 @@ class ClusterAudit::FeedAudit final : public LeaderExtension, private AuditEnvir
 };
 
 ClusterAudit::ClusterAudit(const LogConfig& config, const WorkerPool& workers, ClusterView& cluster,
-                           LogService& logs, PartStore& store)
+                           LogService& logs, PartStore& store, FrameVerifier frame_verifier)
     : config_(config),
       workers_(workers),
       cluster_(cluster),
       logs_(logs),
       store_(store),
+      frame_verifier_(std::move(frame_verifier)),
       holder_(cluster.get_incarnation(), store) {
   logs.set_leader_extension(
       [this](const LeaderAccess& access) { return std::make_unique<FeedAudit>(*this, access); });

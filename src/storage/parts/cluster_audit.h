@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "control/cluster_view.h"
@@ -9,6 +10,7 @@
 #include "storage/files/part_store.h"
 #include "storage/log/log_service.h"
 #include "storage/parts/part_holder.h"
+#include "storage/parts/repair_planner.h"
 
 namespace trafmat {
 
@@ -16,9 +18,12 @@ namespace trafmat {
 // with this node's PartHolder. Thread-safe.
 class ClusterAudit {
  public:
+  // As AuditEnvironment::verify_frame. It is called from any thread.
+  using FrameVerifier = std::function<Task<Status>(ManifestPtr)>;
+
   // Registers RPC handlers and the leader extension of `logs`.
   ClusterAudit(const LogConfig& config, const WorkerPool& workers, ClusterView& cluster,
-               LogService& logs, PartStore& store);
+               LogService& logs, PartStore& store, FrameVerifier frame_verifier);
 
   void start(const Executor& executor);
 
@@ -36,6 +41,7 @@ class ClusterAudit {
   ClusterView& cluster_;
   LogService& logs_;
   PartStore& store_;
+  const FrameVerifier frame_verifier_;
   std::mutex holder_mutex_;
   PartHolder holder_;
   // By feed: whether a holder has asked for an audit since the feed's auditor last looked.

@@ -28,7 +28,7 @@ LossTable::LossTable(const PartLosses& stored)
 
 bool LossTable::try_accept_loss(OffsetRange frame, bool has_all_listings) {
   const OffsetSet::interval_type offsets(frame.begin, frame.end);
-  if (boost::icl::contains(confirmed_, offsets)) {
+  if (is_confirmed(frame)) {
     return true;
   }
   if (!has_all_listings || !boost::icl::contains(acceptable_, offsets)) {
@@ -37,6 +37,10 @@ bool LossTable::try_accept_loss(OffsetRange frame, bool has_all_listings) {
   confirmed_.add(offsets);
   has_changes_ = true;
   return true;
+}
+
+bool LossTable::is_confirmed(OffsetRange frame) const {
+  return boost::icl::contains(confirmed_, OffsetSet::interval_type(frame.begin, frame.end));
 }
 
 void LossTable::mark_readable(const OffsetSet& frames) {

@@ -14,6 +14,7 @@ class LossTable {
   // Returns whether the loss of the unreadable `frame` is accepted. That needs one visit in which
   // every node has answered, in this epoch or an earlier one.
   bool try_accept_loss(OffsetRange frame, bool has_all_listings);
+  [[nodiscard]] bool is_confirmed(OffsetRange frame) const;
   void mark_readable(const OffsetSet& frames);
 
   // Whether it has changed since the last take_losses().

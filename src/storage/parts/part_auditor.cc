@@ -16,6 +16,7 @@ constexpr std::size_t kRepairConcurrency = 16;
 // targets that it excluded have accepted other repairs.
 constexpr int kMinPostponedFailureCount = 3;
 constexpr int kPostponedExclusionPeriodCount = 3;
+constexpr Duration kVerificationRetryDelay = std::chrono::milliseconds(500);
 
 void merge_nodes(std::set<NodeId> nodes, std::vector<NodeId>& output) {
   nodes.insert(output.begin(), output.end());
@@ -114,8 +115,10 @@ void PartAuditor::add_status(LogStatus& status) const {
     }
   }
   // Until then, the next leader would accept the loss of frames that this one has found readable.
-  const bool are_losses_stored =
-      !losses_.has_changes() && environment_.get_part_losses() == submitted_losses_;
+  const bool is_verifying =
+      visit_ && (!visit_->returned_frames.empty() || visit_->has_unreadable_frame);
+  const bool are_losses_stored = !is_verifying && !losses_.has_changes() &&
+                                 environment_.get_part_losses() == submitted_losses_;
   const std::uint64_t min_degraded_count =
       is_unknown || !are_losses_stored || holders_.count_absent_storing_nodes() > 0 ? 1 : 0;
   // A segment may be degraded both as a file and through its parts.
@@ -278,7 +281,7 @@ void PartAuditor::handle_listings(ManifestBatch batch,
       start_repair();
     }
   }
-  finish_operation();
+  verify_next_frame();
 }
 
 RepairPlan PartAuditor::plan_batch(const ManifestBatch& batch,
@@ -295,6 +298,13 @@ RepairPlan PartAuditor::plan_batch(const ManifestBatch& batch,
   };
   RepairPlan plan = plan_repairs(batch.manifests, listings, holders_.get_domains(),
                                  holders_.get_required_tolerance(), try_accept_loss);
+  for (const ManifestPtr& manifest : batch.manifests) {
+    const OffsetSet::interval_type offsets(manifest->valid.begin, manifest->valid.end);
+    if (losses_.is_confirmed(manifest->valid) && boost::icl::intersects(readable_frames, offsets)) {
+      readable_frames.subtract(offsets);
+      visit_->returned_frames.push_back(manifest);
+    }
+  }
   losses_.mark_readable(readable_frames);
   for (auto& [node, parts] : plan.removals) {
     std::erase_if(parts, [&](const PartId& part) {
@@ -342,6 +352,34 @@ void PartAuditor::start_repair() {
   environment_.schedule_callback(
       repair_limiter_.charge_bytes(repair.read_bytes, environment_.get_time()),
       [this, repair, handle_result] { environment_.repair_part(repair, handle_result); });
+}
+
+void PartAuditor::verify_next_frame() {
+  if (visit_->returned_frames.empty()) {
+    if (!visit_->has_unreadable_frame) {
+      return finish_operation();
+    }
+    return environment_.schedule_callback(kVerificationRetryDelay, [this] {
+      ledger_.mark_unverified(visit_->range);
+      finish_operation();
+    });
+  }
+  const ManifestPtr manifest = visit_->returned_frames.front();
+  const auto handle_result = [this, valid = manifest->valid](const Status& status) {
+    if (status) {
+      losses_.mark_readable(OffsetSet({valid.begin, valid.end}));
+    }
+    visit_->has_unreadable_frame |= !status;
+    visit_->returned_frames.pop_front();
+    verify_next_frame();
+  };
+  std::uint64_t byte_count = 0;
+  for (const ManifestEntry& part : manifest->parts) {
+    byte_count += part.byte_count;
+  }
+  environment_.schedule_callback(
+      repair_limiter_.charge_bytes(byte_count, environment_.get_time()),
+      [this, manifest, handle_result] { environment_.verify_frame(manifest, handle_result); });
 }
 
 void PartAuditor::finish_operation() {

@@ -51,6 +51,9 @@ class PartAuditor {
     OffsetRange range;                 // Empty until the manifests are read.
     bool is_outdated = false;          // A node has changed since the listing began.
     std::deque<PartRepair> repairs;
+    // Lost frames whose parts are listed again. A restarted holder also lists its corrupt parts.
+    std::deque<ManifestPtr> returned_frames;
+    bool has_unreadable_frame = false;  // One of those was unreadable.
     std::size_t pending_count = 0;
   };
 
@@ -67,12 +70,14 @@ class PartAuditor {
   void start_visit();
   void handle_batch(ManifestBatch batch);
   void handle_listings(ManifestBatch batch, const std::map<NodeId, HolderListing>& listings);
-  // Also updates losses_.
+  // Also updates losses_ and the visit's returned_frames.
   RepairPlan plan_batch(const ManifestBatch& batch,
                         const std::map<NodeId, HolderListing>& listings);
   // Removes the repairs that have failed repeatedly and recently. Returns whether there were any.
   bool postpone_failing_repairs(std::vector<PartRepair>& repairs) const;
   void start_repair();
+  // Ends the loss of each of the visit's returned_frames that can be read, and then one operation.
+  void verify_next_frame();
   void finish_operation();
 
   const LogConfig config_;

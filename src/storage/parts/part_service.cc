@@ -44,7 +44,10 @@ class PartService::State {
         store(parts),
         cache(context.memory, std::min(config.max_cache_bytes,
                                        context.memory.get_limit_bytes() / kCacheShareDivisor)),
-        audit(config, context.workers, cluster, logs, parts),
+        audit(config, context.workers, cluster, logs, parts,
+              [this](ManifestPtr manifest) {
+                return run_on(executor, verify_frame(std::move(manifest)));
+              }),
         scrub_interval(config.scrub_interval),
         rate_factor(config.rate_factor),
         scrub_limiter(config.scrub_bytes_per_second, config.rate_factor),
@@ -77,6 +80,17 @@ class PartService::State {
                                        std::uint32_t index) {
     co_return co_await fetches.run_task(manifest->get_part_id(index),
                                         fetcher.fetch_part(manifest, index));
+  }
+
+  // Reads the parts of all groups even after a failure, so that their holders find the damage.
+  Task<Status> verify_frame(ManifestPtr manifest) {
+    Status status;
+    for (std::uint32_t index = 0; index < manifest->grouping.data_part_count; ++index) {
+      if (const Result<SharedBytes> part = co_await fetch_part(manifest, index); !part) {
+        status = part.error();
+      }
+    }
+    co_return status;
   }
 
   Task<Result<SharedBytes>> read_requested_part(PartId id, std::uint64_t valid_end) {
