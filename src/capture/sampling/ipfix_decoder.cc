@@ -507,7 +507,10 @@ class IpfixDecoder final : public SampleDecoder {
       has_configuration_change_ = true;
       domain.former_run.reset();
     } else if (domain.former_run && time_ <= previous_time + kMaxUnobservedPause &&
-               domain.former_run->sequence.is_continued_by(message.sequence, run.sequence)) {
+               domain.former_run->sequence.is_continued_by(message.sequence, run.sequence) &&
+               // Undecoded samples with a former options template's id can reach the former number.
+               !(run.sequence.has_open_gap() && has_data_sets(sets) &&
+                 has_only_configuration(sets, domain))) {
       restore_former_run(domain);
     } else if (run.sequence.is_old_message(message) && has_packet_records(sets, domain)) {
       ++loss_.unknown_loss_count;
@@ -633,10 +636,13 @@ class IpfixDecoder final : public SampleDecoder {
       } else if (domain.former_run && has_options_template(*domain.former_run, set_id) &&
                  domain.held_records.empty()) {
         // These rates apply only if that run is restored, which also adds them to state_count_.
+        // Otherwise the set has another template, so its records count as undecoded.
         const std::size_t state_count = state_count_;
+        IpfixSequence::Message former_message = message;
+        message.has_undecoded_records = true;
         std::swap(domain.get_run(), *domain.former_run);
-        read_records(set, *domain.get_run().templates.find(set_id), decoded_part, domain, message,
-                     batch);
+        read_records(set, *domain.get_run().templates.find(set_id), decoded_part, domain,
+                     former_message, batch);
         std::swap(domain.get_run(), *domain.former_run);
         state_count_ = state_count;
       } else if (set_id >= kMinDataSet) {
