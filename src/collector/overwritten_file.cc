@@ -105,6 +105,11 @@ bool has_earlier_packets(Input input, const LedgerEntry* entry, bool has_earlier
   if (!batch.ok()) {
     return batch.error().code != ErrorCode::kNotFound;
   }
+  // Records after a hole begin with a loss. An upload of parallel ranges then fills that hole.
+  if (entry != nullptr && entry->totals.recorded_loss.unknown_loss_count != 0 &&
+      *first_time < entry->get_period().begin) {
+    return false;
+  }
   const bool is_in_earlier_period = entry != nullptr && entry->get_period().contains(last_time) &&
                                     !entry->get_period().contains(*first_time);
   return is_in_earlier_period || (has_earlier_size && (last_time < *first_time ||

@@ -36,6 +36,16 @@ bool continues_content(const FileHead& earlier, const FileHead& later) {
          (later.kind == Kind::kRecords && later.fingerprint.starts_with(earlier.fingerprint));
 }
 
+// Whether the records follow a hole: after `copytruncate`, or in an upload of parallel ranges.
+bool has_hole(const FileHead& head) { return head.kind == Kind::kRecords && head.begins_with_zeros; }
+
+// Whether such an upload has written its first range.
+bool fills_hole(const ListingEntry& earlier, const ListingEntry& later) {
+  return has_hole(earlier.head) && later.head.kind == Kind::kRecords && !has_hole(later.head) &&
+         later.status.size >= earlier.status.size &&
+         later.head.first_key.time <= earlier.head.first_key.time;
+}
+
 // Whether the file can be an upload such as `F.hdr.part`, whose format its final name decides.
 bool has_temporary_hdr_name(const ListingEntry& entry) {
   const std::string_view name = std::string_view(entry.path).substr(entry.path.rfind('/') + 1);
@@ -81,11 +91,15 @@ std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {
 
 // Whether `entry` was created for its first packet, and before `later_time`. A late upload is
 // created after its successor's first packet, so this is a capture after a backward clock step.
-bool is_local_capture_before(const ListingEntry& entry, CaptureTime later_time) {
+// The birth time of an overwritten file is that of its earlier content.
+bool is_local_capture_before(const ListingEntry& entry, bool is_overwritten,
+                             CaptureTime later_time) {
   constexpr CaptureTime kMaxCaptureDelay = 2 * kMicrosecondsPerSecond;  // tcpdump buffers for 1 s.
   const auto birth_time = static_cast<CaptureTime>(entry.status.id.get_birth_time() / 1000);
   const CaptureTime first_time = entry.head.first_key.time;
-  return birth_time != 0 && birth_time < later_time &&
+  const CaptureTime max_open_time =
+      is_overwritten ? static_cast<CaptureTime>(entry.status.change_time / 1000) : birth_time;
+  return birth_time != 0 && max_open_time < later_time &&
          birth_time <= first_time + kMaxCaptureDelay &&
          std::cmp_less_equal(first_time,
                              (entry.status.change_time + kFileTimeResolution.count()) / 1000);
@@ -110,12 +124,11 @@ bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
       ledger.find_unchanged_file(entry.status) != nullptr) {
     return ledger.has_refusal(mark);
   }
-  // Such a file has the birth time of its earlier content.
   const bool is_overwritten = has_inode(ledger, entry.status.id);
   if (std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
         return !other->is_hdr && other->first_key.time > entry.head.first_key.time &&
                other->observation_point.id != 0 && !other->clock_offset &&
-               (is_overwritten || !is_local_capture_before(entry, other->first_key.time));
+               !is_local_capture_before(entry, is_overwritten, other->first_key.time);
       })) {
     std::ignore = ledger.record_refusal(mark);
   }
@@ -238,6 +251,9 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
   }
   const bool is_replaced = file && !continues_content(file->entry.head, entry.head);
   if (is_replaced) {
+    if (fills_hole(file->entry, entry)) {
+      file->read_status = file->entry.status;  // The new content includes its records.
+    }
     file->is_overwritten = entry.head.kind != Kind::kInvalid;
     remove_file(file, now);
   }
@@ -709,6 +725,11 @@ DirectoryTracker::Action DirectoryTracker::choose_action(const File& file, TimeP
   if (file.is_unread()) {
     if (file.overwritten_size == file.entry.status.size && writer != FileWriterState::kClosed &&
         idle_duration < (writer == FileWriterState::kOpen ? kUploadTimeout : kIdleTimeout)) {
+      return Action::kWait;
+    }
+    // The hole of a new file is more likely an upload's than that of a truncation.
+    if (has_hole(head) && !file.overwrites_capture && !file.read_status && file.first_listing > 1 &&
+        (writer == FileWriterState::kOpen || !is_idle) && now - file.read_time < kUploadTimeout) {
       return Action::kWait;
     }
     // Only an uncompressed file can be read while it is written.

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness.collection import open_collector
+from harness.collection import open_collector, run_collect
 from harness.processes import TIMEOUT_SECONDS, wait_until
 from harness.streams import PCAP_HEADER
 from system.collector_files.test_replaced_files import wait_for_listing
@@ -15,18 +15,22 @@ from system.collector_files.test_unproven_continuity import wait_for_losses
 from system.collector_streams.test_delayed_paths import make_record
 
 
-def test_buffered_capture_is_no_loss_after_a_restart(cluster, directory):  # noqa: F811
+@pytest.mark.parametrize("is_ring", [False, True], ids=["new_inode", "reused_inode"])
+def test_buffered_capture_is_no_loss_after_a_restart(cluster, directory, is_ring):  # noqa: F811
     """Without -U, tcpdump writes blocks of 4,096 bytes, so its file ends within a record."""
     if int(subprocess.check_output(["stat", "--format=%W", directory])) == 0:
         pytest.skip("needs a file system with birth times")
+    if is_ring:
+        write_idle_file(directory / "1.pcap", PCAP_HEADER + make_record(time.time() - 60, 1000))
+        run_collect(cluster, directory / "1.pcap")
     write_idle_file(directory / "0.pcap", PCAP_HEADER + make_record(time.time() + 3600, 0))
     with open(directory / "1.pcap", "wb", buffering=0) as file:
         start_time = time.time() - 0.5
         records = [make_record(start_time + index / 10_000, index) for index in range(1, 201)]
         with open_collector(cluster, "--follow", directory) as follower:
-            wait_until(lambda: get_feed_status(cluster, 1))
+            wait_until(lambda: get_feed_status(cluster, is_ring + 1))
             file.write(PCAP_HEADER + b"".join(records[:100]) + records[100][:20])
-            wait_until(lambda: get_feed_status(cluster, 101))
+            wait_until(lambda: get_feed_status(cluster, is_ring + 101))
             follower.terminate()
             assert follower.wait(TIMEOUT_SECONDS) == 0
         os.utime(directory / "1.pcap", (1, 1))  # The link has been quiet for over 20 s.
@@ -34,9 +38,9 @@ def test_buffered_capture_is_no_loss_after_a_restart(cluster, directory):  # noq
         with open_collector(cluster, "--follow", directory):
             wait_for_listing(directory, 15)
             file.write(records[100][20:] + b"".join(records[101:]))
-            status = wait_until(lambda: get_feed_status(cluster, 201))
+            status = wait_until(lambda: get_feed_status(cluster, is_ring + 201))
 
-    assert (status["valid_packets"], status["unknown_losses"]) == (201, 0)
+    assert (status["valid_packets"], status["unknown_losses"]) == (is_ring + 201, 0)
 
 
 def test_truncated_late_upload_over_an_earlier_file_is_a_loss(cluster, directory):  # noqa: F811

@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 from harness.collection import open_collector
@@ -11,7 +12,8 @@ from harness.processes import TIMEOUT_SECONDS, wait_until
 from system.collector_files.test_directory_listings import pause_process
 from system.collector_files.test_replaced_files import wait_for_listing
 from system.collector_files.test_rotated_files import (  # noqa: F401
-    FILE_HEADER, cluster, directory, make_records, wait_for_counts, write_idle_file)
+    FILE_HEADER, cluster, directory, get_feed_status, make_records, wait_for_counts,
+    write_idle_file)
 from system.collector_files.test_unproven_continuity import wait_for_losses
 
 pytestmark = pytest.mark.skipif(shutil.which("logrotate") is None, reason="needs logrotate")
@@ -84,3 +86,33 @@ def test_records_that_prove_no_link_type_are_a_loss(cluster, directory):  # noqa
     with open_collector(cluster, "--follow", directory):
         wait_for_losses(cluster, 1)
         wait_for_counts(cluster, 0, 1)
+
+
+def test_upload_that_writes_its_last_range_first_counts_once(cluster, directory):  # noqa: F811
+    content = FILE_HEADER + make_records(0, 1000)
+    with open_collector(cluster, "--follow", directory):
+        wait_for_listing(directory)
+        with open(directory / "0.pcap", "wb") as file:
+            begin_time = time.monotonic()
+            os.pwrite(file.fileno(), content[20_000:], 20_000)
+            wait_for_listing(directory, 3)
+            os.pwrite(file.fileno(), content[:20_000], 0)
+            is_timely = time.monotonic() - begin_time < 20  # The follower's timeout.
+
+        status = wait_until(lambda: get_feed_status(cluster, 1000))
+
+    assert status["valid_packets"] == 1000
+    assert status["unknown_losses"] == 0 or not is_timely
+
+
+def test_hole_that_is_filled_after_it_was_read_loses_no_packet(cluster, directory):  # noqa: F811
+    content = FILE_HEADER + make_records(0, 1000)
+    offset = len(FILE_HEADER) + 601 * RECORD_BYTES
+    with open(directory / "0.pcap", "wb") as file:
+        os.pwrite(file.fileno(), content[offset:], offset)
+        with open_collector(cluster, "--follow", directory):
+            wait_until(lambda: get_feed_status(cluster, 399))
+            os.pwrite(file.fileno(), content[:offset], 0)
+            file.close()
+
+            assert wait_until(lambda: get_feed_status(cluster, 1000))["valid_packets"] == 1000
