@@ -290,10 +290,6 @@ bool Handovers::decide_trailing_keys(Predecessor& predecessor, std::span<const R
           std::max(search_end, predecessor.period.widen((2 * *delay) + kMaxDelayJitter).end);
     }
   }
-  // The input can end before the last packets recur, but not before the earlier ones do.
-  if (delay && !predecessor.is_second_capture && predecessor.search->recurs_after(*delay)) {
-    delay.reset();
-  }
   predecessor.undecided_times = {};
   predecessor.is_second_capture |= delay.has_value();
   if (!predecessor.is_second_capture) {

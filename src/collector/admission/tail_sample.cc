@@ -255,35 +255,6 @@ std::optional<CaptureTime> TailSearch::measure_delay(CaptureTime max_delay) cons
                     : std::nullopt;
 }
 
-bool TailSearch::recurs_after(CaptureTime delay) const {
-  // The tolerance must tell the multiples of `delay` apart.
-  if (delay <= 2 * kMaxDelayJitter) {
-    return false;
-  }
-  const CaptureRange inner = period_.narrow(kMaxDelayJitter);
-  std::set<std::uint32_t> hashes;
-  for (const RecordKey& key : sample_) {
-    if (!inner.contains(key.time + (2 * delay))) {
-      continue;
-    }
-    const auto has_multiple = [&](CaptureTime time, CaptureTime factor) {
-      return std::abs(subtract_times(time, key.time + (factor * delay))) <=
-             std::int64_t{kMaxDelayJitter / 2};
-    };
-    // A hash that also occurs at other times is frequent, and not periodic.
-    const Occurrences& found = occurrences_.at(key.hash);
-    if (std::ranges::none_of(found.times,
-                             [&](CaptureTime time) { return has_multiple(time, 2); }) ||
-        !std::ranges::all_of(found.times, [&](CaptureTime time) {
-          return has_multiple(time, (time - key.time + (delay / 2)) / delay);
-        })) {
-      return false;
-    }
-    hashes.insert(key.hash);
-  }
-  return hashes.size() >= kMinVoteCount;
-}
-
 bool TailSearch::is_periodic(std::int64_t delay) const {
   const auto recurs = [&](const RecordKey& key) {
     return std::ranges::any_of(sample_, [&](const RecordKey& other) {

@@ -71,10 +71,6 @@ class TailSearch {
   // that it has them within `max_delay`. An input that has them earlier has the delay 0.
   [[nodiscard]] std::optional<CaptureTime> measure_delay(CaptureTime max_delay) const;
 
-  // Returns whether the input also has the sample's packets after twice `delay`, wherever its keys
-  // reach. Then `delay` is a period of the traffic, and no evidence of a second capture.
-  [[nodiscard]] bool recurs_after(CaptureTime delay) const;
-
  private:
   struct Occurrences {
     // Both count the copies of a mirror port once.
