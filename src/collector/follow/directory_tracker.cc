@@ -37,7 +37,9 @@ bool continues_content(const FileHead& earlier, const FileHead& later) {
 }
 
 // Whether the records follow a hole: after `copytruncate`, or in an upload of parallel ranges.
-bool has_hole(const FileHead& head) { return head.kind == Kind::kRecords && head.begins_with_zeros; }
+bool has_hole(const FileHead& head) {
+  return head.kind == Kind::kRecords && head.begins_with_zeros;
+}
 
 // Whether such an upload has written its first range.
 bool fills_hole(const ListingEntry& earlier, const ListingEntry& later) {
@@ -89,27 +91,16 @@ std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {
   return XXH3_64bits_withSeed(head.fingerprint.data(), head.fingerprint.size(), seed);
 }
 
-// Whether `entry` was created for its first packet, and before `later_time`. A late upload is
-// created after its successor's first packet, so this is a capture after a backward clock step.
-// The birth time of an overwritten file is that of its earlier content.
-bool is_local_capture_before(const ListingEntry& entry, bool is_overwritten,
-                             CaptureTime later_time) {
+// Whether `entry` was created for its first packet, and written before `later_time`. A late upload
+// is written after its successor's first packet, so this is a capture after a backward clock step.
+bool is_local_capture_before(const ListingEntry& entry, CaptureTime later_time) {
   constexpr CaptureTime kMaxCaptureDelay = 2 * kMicrosecondsPerSecond;  // tcpdump buffers for 1 s.
+  // An overwritten file has the birth time of its earlier content.
   const auto birth_time = static_cast<CaptureTime>(entry.status.id.get_birth_time() / 1000);
+  const std::int64_t change_time = (entry.status.change_time + kFileTimeResolution.count()) / 1000;
   const CaptureTime first_time = entry.head.first_key.time;
-  const CaptureTime max_open_time =
-      is_overwritten ? static_cast<CaptureTime>(entry.status.change_time / 1000) : birth_time;
-  return birth_time != 0 && max_open_time < later_time &&
-         birth_time <= first_time + kMaxCaptureDelay &&
-         std::cmp_less_equal(first_time,
-                             (entry.status.change_time + kFileTimeResolution.count()) / 1000);
-}
-
-bool has_inode(const InputLedger& ledger, const FileId& id) {
-  return std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& entry) {
-    return std::ranges::any_of(entry->files,
-                               [&](const FileIdentity& file) { return file.status.id == id; });
-  });
+  return birth_time != 0 && birth_time <= first_time + kMaxCaptureDelay &&
+         std::cmp_less_equal(first_time, change_time) && std::cmp_less(change_time, later_time);
 }
 
 // Returns whether the feed had later packets of a follower before it had any of the file.
@@ -120,15 +111,12 @@ bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
     return false;
   }
   const std::uint64_t mark = hash_fingerprint(entry.head, /*seed=*/UINT64_MAX);
-  if (ledger.has_first_key(entry.head.first_key) ||
-      ledger.find_unchanged_file(entry.status) != nullptr) {
-    return ledger.has_refusal(mark);
-  }
-  const bool is_overwritten = has_inode(ledger, entry.status.id);
-  if (std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
+  if (!ledger.has_first_key(entry.head.first_key) &&
+      ledger.find_unchanged_file(entry.status) == nullptr &&
+      std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
         return !other->is_hdr && other->first_key.time > entry.head.first_key.time &&
                other->observation_point.id != 0 && !other->clock_offset &&
-               !is_local_capture_before(entry, is_overwritten, other->first_key.time);
+               !is_local_capture_before(entry, other->first_key.time);
       })) {
     std::ignore = ledger.record_refusal(mark);
   }
