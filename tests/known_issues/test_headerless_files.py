@@ -3,7 +3,7 @@
 from harness.collection import open_collector
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
-from system.collector_files.test_rotated_files import get_feed_status, write_idle_file
+from system.collector_files.test_rotated_files import get_feed_status, make_records, write_idle_file
 from system.collector_files.test_unproven_continuity import wait_for_losses
 from system.collector_streams.test_repeated_handover_packets import make_pcapng
 
@@ -21,3 +21,14 @@ def test_pcapng_packets_after_copytruncate_count(cluster, directory):
         status = wait_until(lambda: get_feed_status(cluster, 200))
 
     check_promise(status["valid_packets"] == 300, status)
+
+
+@expect_failure("whole records at the end of a cut packet's payload continue into the true ones")
+def test_capture_that_ends_with_the_cut_packet_is_not_sent(cluster, directory):
+    payload = make_records(0, 33)
+    write_idle_file(directory / "0.pcap", bytes(9000) + payload + make_records(1000, 1100))
+
+    with open_collector(cluster, "--follow", directory):
+        status = wait_until(lambda: get_feed_status(cluster, 100))
+
+    check_promise(status["valid_packets"] == 100, status)

@@ -14,8 +14,6 @@ namespace {
 constexpr std::size_t kRecordHeaderBytes = 16;
 constexpr std::size_t kMaxPacketBytes = std::size_t{256} << 10;  // libpcap's largest snapshot.
 constexpr std::size_t kSearchBytes = 4 * kMaxPacketBytes;
-// Fewer records suffice at the end of a file.
-constexpr std::size_t kCheckedRecordCount = 16;
 
 // Those that libpcap gives the interfaces of a Linux host.
 constexpr std::array kLinkLayers = {LinkLayer::kEthernet, LinkLayer::kRawIp, LinkLayer::kLinuxSll,
@@ -24,7 +22,10 @@ constexpr std::array kLinkLayers = {LinkLayer::kEthernet, LinkLayer::kRawIp, Lin
 struct RecordHeader {
   [[nodiscard]] bool is_plausible(const RecordHeader& first) const {
     constexpr std::int64_t kMaxStepSeconds = std::int64_t{366} * 24 * 3600;
-    return seconds != 0 && std::abs(std::int64_t{seconds} - first.seconds) <= kMaxStepSeconds &&
+    // A pcapng block has the same fields, but the high word of its timestamp is smaller.
+    constexpr std::uint32_t kMinSeconds = 1'000'000'000;
+    return seconds >= kMinSeconds &&
+           std::abs(std::int64_t{seconds} - first.seconds) <= kMaxStepSeconds &&
            fraction < 1'000'000'000 && captured_bytes != 0 && captured_bytes <= kMaxPacketBytes &&
            captured_bytes <= wire_bytes && wire_bytes <= 4 * kMaxPacketBytes;
   }
@@ -57,29 +58,30 @@ std::optional<LinkLayer> infer_link_layer(ByteSpan bytes, std::size_t wire_bytes
 }
 
 struct RecordChain {
-  std::size_t record_count = 0;
+  std::size_t last_offset = 0;  // Of its last plausible record.
   std::optional<LinkLayer> link_layer;
 };
 
-// Returns an empty chain unless `bytes` begins with records.
+// Has a link layer only if records continue to the end of `bytes`, or beyond any packet whose
+// payload may be a capture.
 RecordChain match_records(ByteSpan bytes) {
   const auto first = load_unaligned<RecordHeader>(bytes.data());
   RecordChain chain;
-  while (bytes.size() >= kRecordHeaderBytes &&
-         (!chain.link_layer || chain.record_count < kCheckedRecordCount)) {
-    const auto header = load_unaligned<RecordHeader>(bytes.data());
-    bytes = bytes.subspan(kRecordHeaderBytes);
+  for (std::size_t offset = 0; offset + kRecordHeaderBytes <= bytes.size() &&
+                               (!chain.link_layer || chain.last_offset <= kMaxPacketBytes);) {
+    const auto header = load_unaligned<RecordHeader>(&bytes[offset]);
     if (!header.is_plausible(first)) {
-      return chain.record_count < kCheckedRecordCount ? RecordChain{} : chain;
+      return {chain.last_offset};
     }
-    if (bytes.size() < header.captured_bytes) {
+    const ByteSpan rest = bytes.subspan(offset + kRecordHeaderBytes);
+    if (rest.size() < header.captured_bytes) {
       break;
     }
     if (!chain.link_layer) {
-      chain.link_layer = infer_link_layer(bytes.first(header.captured_bytes), header.wire_bytes);
+      chain.link_layer = infer_link_layer(rest.first(header.captured_bytes), header.wire_bytes);
     }
-    ++chain.record_count;
-    bytes = bytes.subspan(header.captured_bytes);
+    chain.last_offset = offset;
+    offset += kRecordHeaderBytes + header.captured_bytes;
   }
   return chain;
 }
@@ -134,9 +136,9 @@ Result<std::unique_ptr<CaptureParser>> detect_headerless_pcap_parser(InputBuffer
       input.consume_bytes(offset);
       return make_headerless_pcap_parser(*chain.link_layer);
     }
-    if (chain.record_count >= kCheckedRecordCount) {
-      break;  // No later one of these records has a proof.
-    }
+    // No later record of this chain has a proof either. The last one can cover the true first
+    // record.
+    offset += chain.last_offset;
   }
   return std::unique_ptr<CaptureParser>();
 }

@@ -15,6 +15,7 @@ from system.collector_files.test_rotated_files import (  # noqa: F401
     FILE_HEADER, cluster, directory, get_feed_status, make_records, wait_for_counts,
     write_idle_file)
 from system.collector_files.test_unproven_continuity import wait_for_losses
+from system.collector_streams.test_repeated_handover_packets import make_pcapng
 
 pytestmark = pytest.mark.skipif(shutil.which("logrotate") is None, reason="needs logrotate")
 
@@ -50,6 +51,9 @@ def test_packets_after_copytruncate_count_once(
             wait_for_counts(cluster, counts[0], 0)
             for number in (1, 2):
                 rotate_file(path, follower, directives)
+                if number == 1:
+                    wait_for_listing(directory, 15)  # Exceeds the idle timeout.
+                    wait_for_counts(cluster, counts[0], 0)
                 file.write(parts[number])
                 wait_for_counts(cluster, counts[number], number)
             rotate_file(path, follower, directives)
@@ -116,3 +120,22 @@ def test_hole_that_is_filled_after_it_was_read_loses_no_packet(cluster, director
             file.close()
 
             assert wait_until(lambda: get_feed_status(cluster, 1000))["valid_packets"] == 1000
+
+
+def test_capture_in_the_payload_of_the_cut_record_is_not_sent(cluster, directory):  # noqa: F811
+    payload = make_records(0, 33)[:-10]
+    write_idle_file(directory / "0.pcap", bytes(9000) + payload + make_records(1000, 1100))
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_counts(cluster, 100, 1)
+
+
+def test_pcapng_block_is_no_pcap_record(cluster, directory):  # noqa: F811
+    start = 400_000 << 32
+    header_size = len(make_pcapng(b"eth0", [], start))
+    write_idle_file(directory / "0.pcapng",
+                    bytes(9000) + make_pcapng(b"eth0", range(10), start)[header_size:])
+
+    with open_collector(cluster, "--follow", directory):
+        wait_for_losses(cluster, 1)
+        wait_for_counts(cluster, 0, 1)
