@@ -13,9 +13,10 @@ RELEASE_BINARY = SOURCE_DIRECTORY / "build" / "trafmat-0.4.0"
 @pytest.mark.skipif(not RELEASE_BINARY.exists(), reason=f"needs {RELEASE_BINARY}")
 @pytest.mark.parametrize("is_closed, first_index, delay, expected_loss_count", [
     (False, 14_100, 600_000, 1), (True, 14_100, 600_000, 1), (True, 20_000, 0, 0),
-    (False, 20_000, 1_000_000, 0)])
+    (False, 20_000, 1_000_000, 0), (True, 19_000, 3_000_000, 0)])
 def test_repeated_packets_after_a_follower_of_release_0_4_0_are_stated(
         start_cluster, tmp_path, monkeypatch, is_closed, first_index, delay, expected_loss_count):
+    """Packets that return after 3 s without an overlap are taken for periodic ones."""
     cluster = start_cluster(node_count=1)
     start = get_start_microseconds()
     content = FILE_HEADER + make_records(range(20_000), start)

@@ -61,7 +61,7 @@ Handovers::Handovers(const InputLedger& ledger, const InputDescription& descript
   for (const Predecessor& predecessor : predecessors_) {
     if (predecessor.last_entry->may_be_followed()) {
       unproven_predecessors_.push_back(
-          {predecessor.entries, predecessor.last_entry, predecessor.period});
+          {predecessor.entries, predecessor.last_entry, predecessor.period, predecessor.max_lag});
     }
   }
   // Of the files of release 0.4.0, only an unclosed one shows a follower.
@@ -144,6 +144,7 @@ bool Handovers::may_repeat_last_packets(Predecessor& predecessor, std::span<cons
                                         const CaptureRange& period) const {
   const CaptureRange end_time{predecessor.period.end, predecessor.period.end};
   const CaptureRange search_times = end_time.widen(kMaxMeasuredDelay);
+  predecessor.is_second_capture |= has_overlap(predecessor, period);
   if (!search_times.intersects(period)) {
     return false;
   }
@@ -158,7 +159,13 @@ bool Handovers::may_repeat_last_packets(Predecessor& predecessor, std::span<cons
       predecessor.search->add_key(key);
     }
   }
-  return predecessor.search->measure_delay(kMaxMeasuredDelay).has_value();
+  // As in decide_trailing_keys(), a longer delay needs an overlap.
+  const bool is_concurrent =
+      predecessor.is_second_capture || std::ranges::any_of(own_periods_, [&](const auto& other) {
+        return has_overlap(predecessor, other);
+      });
+  return predecessor.search->measure_delay(is_concurrent ? kMaxMeasuredDelay : kMaxPathDelay)
+      .has_value();
 }
 
 std::vector<Handovers::Range> Handovers::get_ranges() const {
