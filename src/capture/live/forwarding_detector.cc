@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <optional>
 
 #include "capture/decoding/packet_decoder.h"
@@ -39,10 +38,13 @@ std::size_t ForwardingDetector::count_forwarded_packets(std::span<const Captured
                       static_cast<std::uint32_t>(hash >> 32), packet.interface,
                       network.bytes[kTimeToLiveOffset]};
     Entry& earlier = entries_[hash % entries_.size()];
-    // The rings can deliver the two copies in either order.
+    // The rings can deliver the two copies in either order. Routing decrements the outgoing one's
+    // TTL.
+    const int direction_difference = (entry.interface & 1) - (earlier.interface & 1);
     if (earlier.hash == entry.hash && earlier.interface != entry.interface &&
         (earlier.addresses == entry.addresses ||
-         std::abs(earlier.time_to_live - entry.time_to_live) == 1)) {
+         (direction_difference != 0 &&
+          earlier.time_to_live - entry.time_to_live == direction_difference))) {
       ++count;
     }
     earlier = entry;

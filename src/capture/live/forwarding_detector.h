@@ -16,7 +16,8 @@ class ForwardingDetector {
  public:
   explicit ForwardingDetector(bool decapsulates) : decapsulates_(decapsulates) {}
 
-  // Returns how many of `packets` match a recent one of another CapturedPacket::interface.
+  // Returns how many of `packets` match a recent one of another interface or direction, as
+  // PacketRing::read_block() gives them.
   [[nodiscard]] std::size_t count_forwarded_packets(std::span<const CapturedPacket> packets);
 
  private:

@@ -212,7 +212,8 @@ BlockSummary PacketRing::read_block(bool decapsulates, std::vector<CapturedPacke
     if (link.sll_hatype != ARPHRD_ETHER && link.sll_hatype != ARPHRD_LOOPBACK) [[unlikely]] {
       packet = remove_link_header(packet, header.tp_net - header.tp_mac, ntohs(link.sll_protocol));
     }
-    packet.interface = static_cast<InterfaceId>(link.sll_ifindex);
+    packet.interface = static_cast<InterfaceId>(link.sll_ifindex << 1 |
+                                                (link.sll_pkttype == PACKET_OUTGOING ? 1 : 0));
     const auto offload = load_unaligned<OffloadHeader>(bytes - sizeof(OffloadHeader));
     if (offload.segmentation_type != 0) [[unlikely]] {
       append_segments(offload, {LinkLayer::kOther, {bytes, header.tp_snaplen}, header.tp_len},

@@ -57,7 +57,7 @@ class PacketRing {
   // Appends the packets of the next block, which must be ready. They are valid until
   // release_block(). A packet that offload merged is appended once for each of its segments,
   // unless their number is unknown, or `decapsulates` is set and each has its own inner packet.
-  // CapturedPacket::interface has the low bits of the interface's index.
+  // CapturedPacket::interface is twice the interface's index, plus 1 for an outgoing packet.
   BlockSummary read_block(bool decapsulates, std::vector<CapturedPacket>& packets) const;
   void release_block();
 

@@ -1,6 +1,7 @@
 #include "capture/live/interface_source.h"
 
 #include <fcntl.h>
+#include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
 #include <netinet/in.h>
@@ -141,12 +142,17 @@ TEST(InterfaceSourceTest, PacketOnTwoInterfacesOfAnyIsStated) {
     request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
     ASSERT_EQ(ioctl(second_device.get(), TUNSETIFF, &request), 0);
     set_tap_flags(IFF_UP, "tap1");
-    const auto write_packet = [](const FileDescriptor& device, std::uint32_t source,
-                                 char time_to_live, char data) {
+    const FileDescriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
+    const sockaddr_ll address{AF_PACKET, 0, static_cast<int>(if_nametoindex("tap1"))};
+    ASSERT_EQ(bind(sender.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+    // `sender` sends the packet through tap1, and a device receives it.
+    const auto write_packet = [&](const FileDescriptor& device, std::uint32_t source,
+                                  char time_to_live, char data) {
       std::string packet = make_ipv4_packet(source, 9, 17, std::string(40, data));
       packet[8] = time_to_live;
+      const std::string offload_header(&device == &sender ? 0 : 10, 0);
       ASSERT_OK(write_all(device.get(),
-                          as_byte_span(std::string(10, 0) + make_ethernet_frame(0x0800, packet))));
+                          as_byte_span(offload_header + make_ethernet_frame(0x0800, packet))));
     };
     // Returns the number of forwarded packets in a capture of one packet and the given one.
     const auto capture_pair = [&](const FileDescriptor& device, std::uint32_t source,
@@ -162,10 +168,11 @@ TEST(InterfaceSourceTest, PacketOnTwoInterfacesOfAnyIsStated) {
     };
 
     EXPECT_EQ(capture_pair(second_device, 1, 64, 'a'), 1U);  // A bridge, a bond or a VLAN.
-    EXPECT_EQ(capture_pair(second_device, 1, 63, 'a'), 1U);  // A router.
-    EXPECT_EQ(capture_pair(second_device, 2, 63, 'a'), 1U);  // NAT.
-    EXPECT_EQ(capture_pair(second_device, 2, 64, 'a'), 0U);
-    EXPECT_EQ(capture_pair(second_device, 1, 63, 'b'), 0U);
+    EXPECT_EQ(capture_pair(sender, 1, 63, 'a'), 1U);         // A router.
+    EXPECT_EQ(capture_pair(sender, 2, 63, 'a'), 1U);         // NAT.
+    EXPECT_EQ(capture_pair(second_device, 2, 63, 'a'), 0U);
+    EXPECT_EQ(capture_pair(sender, 2, 64, 'a'), 0U);
+    EXPECT_EQ(capture_pair(sender, 1, 63, 'b'), 0U);
     EXPECT_EQ(capture_pair(first_device, 1, 64, 'a'), 0U);
   });
 }
