@@ -330,10 +330,11 @@ TEST(IpfixTest, OptionsWithTheirOwnSequenceNeedNoTemplate) {
 TEST(IpfixTest, SamplesWithTheIdOfAFormerOptionsTemplateAreALoss) {
   // The restart's templates are lost. The longer run passes the former sequence number.
   for (const std::uint32_t count : {10, 150}) {
-    std::vector messages = {make_timed_message(
-        100, 0, make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99})))};
+    std::vector messages = {
+        make_timed_message(100, 0, make_templates() + make_ipfix_set(257, encode_u16({1, 1, 99})))};
     for (std::uint32_t index = 1; index < 100; ++index) {
-      messages.push_back(make_timed_message(100, index, make_ipfix_set(256, make_sample(1, index))));
+      messages.push_back(
+          make_timed_message(100, index, make_ipfix_set(256, make_sample(1, index))));
     }
     for (std::uint32_t index = 0; index < count; ++index) {
       messages.push_back(
