@@ -41,11 +41,11 @@ bool has_hole(const FileHead& head) {
   return head.kind == Kind::kRecords && head.begins_with_zeros;
 }
 
-// Whether such an upload has written its first range.
+// Whether such an upload has written an earlier range.
 bool fills_hole(const ListingEntry& earlier, const ListingEntry& later) {
-  return has_hole(earlier.head) && later.head.kind == Kind::kRecords && !has_hole(later.head) &&
+  return has_hole(earlier.head) && later.head.kind == Kind::kRecords &&
          later.status.size >= earlier.status.size &&
-         later.head.first_key.time <= earlier.head.first_key.time;
+         later.head.first_key.time < earlier.head.first_key.time;
 }
 
 // Whether the file can be an upload such as `F.hdr.part`, whose format its final name decides.
@@ -238,8 +238,9 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
     return nullptr;
   }
   const bool is_replaced = file && !continues_content(file->entry.head, entry.head);
+  const bool is_filled = is_replaced && fills_hole(file->entry, entry);
   if (is_replaced) {
-    if (fills_hole(file->entry, entry)) {
+    if (is_filled) {
       file->read_status = file->entry.status;  // The new content includes its records.
     }
     file->is_overwritten = entry.head.kind != Kind::kInvalid;
@@ -247,13 +248,14 @@ DirectoryTracker::FilePtr DirectoryTracker::update_file(const ListingEntry& entr
   }
   const bool is_new = !file || is_replaced;
   if (is_new) {
-    const auto overwritten_size = file ? std::optional(file->entry.status.size) : std::nullopt;
+    const auto overwritten_size =
+        file && !is_filled ? std::optional(file->entry.status.size) : std::nullopt;
     file = std::make_shared<File>(
         File{.first_listing = listing_count_,
              .change_time = now,
              .read_time = now,
              .is_unannounced = listing_count_ == 1 || !entry.activity.was_written,
-             .overwrites_capture = is_replaced,
+             .overwrites_capture = is_replaced && !is_filled,
              .overwritten_size = overwritten_size});
     if (listing_count_ == 1) {
       file->change_time -= std::chrono::nanoseconds(

@@ -98,9 +98,10 @@ def test_upload_that_writes_its_last_range_first_counts_once(cluster, directory)
         wait_for_listing(directory)
         with open(directory / "0.pcap", "wb") as file:
             begin_time = time.monotonic()
-            os.pwrite(file.fileno(), content[20_000:], 20_000)
-            wait_for_listing(directory, 3)
-            os.pwrite(file.fileno(), content[:20_000], 0)
+            for begin, end in [(20_000, len(content)), (10_000, 20_000)]:
+                os.pwrite(file.fileno(), content[begin:end], begin)
+                wait_for_listing(directory, 2)
+            os.pwrite(file.fileno(), content[:10_000], 0)
             is_timely = time.monotonic() - begin_time < 20  # The follower's timeout.
 
         status = wait_until(lambda: get_feed_status(cluster, 1000))
