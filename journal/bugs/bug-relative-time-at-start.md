@@ -6,4 +6,5 @@
 - **Fix.** While a node has seen no majority of clocks, a request with a time first waits for the publisher, and then up to 0.5 s for that majority.
   The frames' own test, `is_confirmed`, would not do: it gives up 3 s after its first call, which an early query would use up for the frames too.
 - **Test.** `test_first_node_after_an_outage_resolves_no_time_with_its_wrong_clock`.
-- **Cost.** Where no majority ever agrees, as with two nodes whose clocks differ, each request with a time takes 0.5 s longer, and needs the publisher.
+- **Regression.** A second tester found that two nodes whose clocks differ never agree, so every such request took 0.5 s. The deadline is now one per process (`test_two_different_clocks_delay_only_the_first_request`, outside CI).
+- **Cost.** A node's first requests with a time can take 0.5 s longer, and need the publisher.

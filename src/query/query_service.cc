@@ -1,6 +1,7 @@
 #include "query/query_service.h"
 
 #include <algorithm>
+#include <atomic>
 #include <boost/json/serialize.hpp>
 #include <variant>
 
@@ -134,11 +135,16 @@ class QueryService::State {
   // Returns the time from which a request's relative times count. A node that has just started
   // first waits for its peers, because its own clock may be the wrong one.
   Task<Result<UnixMicros>> get_request_time(bool has_time) {
+    const auto must_wait = [this] {
+      return !cluster_view.has_clock_agreement() && Clock::now() < agreement_deadline.load();
+    };
     if (has_time && cluster_view.get_placement()->feature_version > kFirstFeatureVersion &&
-        !cluster_view.has_clock_agreement()) {
+        must_wait()) {
       TRAFMAT_CO_TRY(co_await run_on(executor, resolver.confirm_view({})));
-      const TimePoint deadline = Clock::now() + kClockAgreementTimeout;
-      while (!cluster_view.has_clock_agreement() && Clock::now() < deadline) {
+      // Two different clocks never agree, so only the first requests wait.
+      TimePoint unset = TimePoint::max();
+      agreement_deadline.compare_exchange_strong(unset, Clock::now() + kClockAgreementTimeout);
+      while (must_wait()) {
         co_await sleep_for(std::chrono::milliseconds(10));
       }
     }
@@ -210,6 +216,7 @@ class QueryService::State {
   WindowFollower follower;
   Publisher publisher;
   LiveCutBatcher live_batcher;
+  std::atomic<TimePoint> agreement_deadline = TimePoint::max();
 };
 
 QueryService::QueryService(ServiceContext& context, QueryConfig config, ClusterView& cluster,

@@ -12,6 +12,7 @@ from harness.api import Api
 from harness.processes import BINARY, run_trafmat, wait_until
 from harness.reference import make_headers
 from harness.reports import wait_for_report
+from known_issues.expected_failures import RUNS_SLOW_TESTS
 from system.queries.test_clock_steps import machine  # noqa: F401
 from system.queries.test_intervals import format_time, parse_time, use_machine
 from system.recovery.test_forced_takeover import discard_feed_log
@@ -235,6 +236,24 @@ def test_first_node_after_an_outage_resolves_no_time_with_its_wrong_clock(
         cluster.restart_node(2)
 
     assert answer.result()["valid_packets"] == len(HEADERS)
+
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+def test_two_different_clocks_delay_only_the_first_request(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(node_count=2)
+    for node_id in range(2):
+        cluster.kill_node(node_id)
+    cluster.restart_node(0)
+    use_machine(monkeypatch, Path("/proc"), tmp_path).control.clock_offset_seconds = 1
+    cluster.restart_node(1)
+    api = Api([cluster.nodes[0]["http_address"]])
+    api.query(**{"from": "-5m"})
+
+    start_time = time.monotonic()
+    for _ in range(20):
+        api.query(**{"from": "-5m"})
+
+    assert time.monotonic() - start_time < 5
 
 
 def expire_batches_of_a_wrong_clock(machine, start_cluster, duration_seconds):  # noqa: F811
