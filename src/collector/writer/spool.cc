@@ -25,6 +25,7 @@ constexpr std::string_view kStateFileName = "state";
 constexpr std::string_view kFrameExtension = ".group";
 constexpr std::string_view kChunkExtension = ".records";
 constexpr std::string_view kLastFrameExtension = ".last";
+constexpr std::string_view kReadErrorExtension = ".unreadable";
 constexpr std::string_view kRunMarkerExtension = ".running";
 constexpr std::string_view kOpenStreamExtension = ".open";
 constexpr std::string_view kClosedStreamExtension = ".closed";
@@ -83,29 +84,26 @@ bool is_readable(const wire::GroupDescriptor& descriptor) {
   return descriptor.attachment_sizes_size() != 0;
 }
 
-// True after record_read_error(), and if the inode is unreadable.
+// An empty file that exists from a read error of `path` until it has been read or removed.
+std::filesystem::path get_read_error_path(std::filesystem::path path) {
+  return path.replace_extension(kReadErrorExtension);
+}
+
 bool has_read_error(const std::filesystem::path& path) {
-  struct stat status{};
-  return stat(path.c_str(), &status) != 0 || (status.st_mode & S_IWUSR) == 0;
+  return access(get_read_error_path(path).c_str(), F_OK) == 0;
 }
 
-bool is_writable(const std::filesystem::path& path) {
-  return access(path.c_str(), W_OK) == 0 && !has_read_error(path);
-}
-
-// A read error can pass, so the first one fails, and only the next one makes the file damaged. The
-// file's mode records it, which needs no free space.
+// A read error can pass, so the first one fails, and only the next one makes the file damaged.
 Result<std::optional<wire::GroupDescriptor>> record_read_error(const std::filesystem::path& path,
                                                                int error_number) {
   if (has_read_error(path)) {
     return std::optional<wire::GroupDescriptor>();
   }
-  const bool is_recorded = chmod(path.c_str(), S_IRUSR) == 0;
+  const bool is_recorded = open_file(get_read_error_path(path), O_WRONLY | O_CREAT).ok();
   return make_error(ErrorCode::kIoError, "{}; {}",
                     make_system_error(error_number, "cannot read " + path.string()).message,
-                    is_recorded
-                        ? "if that persists after a restart, its packets are counted as lost"
-                        : "make the spool writable, and start again");
+                    is_recorded ? "if that persists after a restart, its packets are counted as lost"
+                                : "make the spool writable, and start again");
 }
 
 // Returns nullopt if the file is missing, corrupt, or unreadable again. Reads and verifies the
@@ -168,9 +166,7 @@ Result<std::optional<wire::GroupDescriptor>> read_group_file(const std::filesyst
       attachments->push_back(contents.slice(offset, size));
       offset += size;
     }
-    if (has_read_error(path)) {
-      fchmod(file.get(), S_IRUSR | S_IWUSR);
-    }
+    unlink(get_read_error_path(path).c_str());
   }
   return std::optional(std::move(descriptor));
 }
@@ -349,10 +345,11 @@ Status Spool::list_files() {
       const Result<std::string> capture = read_file(path);
       named->mutable_annotations()->set_running_capture(capture ? parse_number(*capture) : 0);
     }
-    // read_group() cannot have truncated a damaged file that is not writable.
+    // read_group() truncates a damaged file, but not after one read error or on a read-only disk.
+    const bool may_be_damaged = has_read_error(path) || access(path.c_str(), W_OK) != 0;
     Attachments attachments;
     TRAFMAT_ASSIGN(const auto stored,
-                   read_group_file(path, is_writable(path) ? nullptr : &attachments));
+                   read_group_file(path, may_be_damaged ? &attachments : nullptr));
     const wire::GroupDescriptor& group = stored && get_path(*stored) == path ? *stored : *named;
     const bool is_chunk = group.form() == wire::GroupDescriptor::RECORDS;
     (is_chunk ? recovered_.chunks : recovered_.frames).push_back(group);
@@ -436,7 +433,10 @@ void Spool::remove_group(const wire::GroupDescriptor& descriptor) {
   if (path.extension() == kFrameExtension) {
     unlink(std::filesystem::path(path).replace_extension(kLastFrameExtension).c_str());
   }
-  unlink(path.c_str());
+  // A file with a corrupt inode cannot be removed, and must not fail every start.
+  if (unlink(path.c_str()) == 0) {
+    unlink(get_read_error_path(path).c_str());
+  }
 }
 
 std::uint64_t Spool::allocate_stream_id() {
