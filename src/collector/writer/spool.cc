@@ -102,8 +102,9 @@ Result<std::optional<wire::GroupDescriptor>> record_read_error(const std::filesy
   const bool is_recorded = open_file(get_read_error_path(path), O_WRONLY | O_CREAT).ok();
   return make_error(ErrorCode::kIoError, "{}; {}",
                     make_system_error(error_number, "cannot read " + path.string()).message,
-                    is_recorded ? "if that persists after a restart, its packets are counted as lost"
-                                : "make the spool writable, and start again");
+                    is_recorded
+                        ? "if that persists after a restart, its packets are counted as lost"
+                        : "make the spool writable, and start again");
 }
 
 // Returns nullopt if the file is missing, corrupt, or unreadable again. Reads and verifies the
