@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
-#include <map>
+#include <ranges>
 #include <regex>
 #include <set>
 
@@ -267,29 +267,33 @@ Result<std::vector<Path>> BackupDirectory::prune_files(const wire::BackupManifes
     }
   };
   keep_backup(get_manifest_path(manifest), manifest);
-  std::multimap<LogId, OffsetRange> missing_sequences;
-  for (const BackupLog& log : manifest.logs()) {
-    for (const OffsetRange range : list_missing_sequences(log)) {
-      missing_sequences.emplace(log.id(), range);
-    }
-  }
   // After a rollback, nothing may show whether such a file is of the cluster's history.
-  const auto has_only_copy = [&](const BackupLog& log) {
-    const auto [begin, end] = missing_sequences.equal_range(log.id());
-    return std::any_of(begin, end, [&](const auto& missing) {
+  const auto has_only_copy = [&](const wire::BackupManifest& earlier, const BackupLog& log) {
+    const auto later = std::ranges::find(manifest.logs(), log.id(), &BackupLog::id);
+    if (later == manifest.logs().end()) {
+      return false;
+    }
+    std::vector<OffsetRange> ranges = list_missing_sequences(*later);
+    // A takeover or a recovery may have lost the log's end. A restore discards it on purpose.
+    if ((earlier.cluster_id() == 0 || earlier.cluster_id() == manifest.cluster_id()) &&
+        (later->rollback_epoch() != log.rollback_epoch() ||
+         later->sequence_end() < log.sequence_end())) {
+      ranges = {{later->sequence_floor(), UINT64_MAX}};
+    }
+    return std::ranges::any_of(ranges, [&](OffsetRange range) {
       return std::ranges::any_of(log.files(), [&](const BackupFile& file) {
-        return has_complete_record(file, missing.second) &&
-               !kept.contains(get_file_path(log, file));
+        return has_complete_record(file, range) && !kept.contains(get_file_path(log, file));
       });
     });
   };
   std::vector<Path> earlier_paths;
   const std::vector<Path> manifest_paths = list_manifests();
-  for (auto path = manifest_paths.rbegin();
-       path != manifest_paths.rend() && !missing_sequences.empty(); ++path) {
-    if (const Result<wire::BackupManifest> earlier = read_backup_manifest(*path);
-        earlier && std::ranges::any_of(earlier->logs(), has_only_copy)) {
-      keep_backup(earlier_paths.emplace_back(*path), *earlier);
+  for (const Path& path : manifest_paths | std::views::reverse) {
+    const Result<wire::BackupManifest> earlier = read_backup_manifest(path);
+    if (earlier && std::ranges::any_of(earlier->logs(), [&](const BackupLog& log) {
+          return has_only_copy(*earlier, log);
+        })) {
+      keep_backup(earlier_paths.emplace_back(path), *earlier);
     }
   }
   const auto delete_files = [&](const std::vector<Path>& paths) -> Status {

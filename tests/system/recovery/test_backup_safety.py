@@ -164,6 +164,27 @@ def test_rollback_drops_a_lost_file_only_if_it_discards_its_records(
     run_trafmat("restore", "--from", backup, "--verify")
 
 
+def test_prune_keeps_the_only_copy_of_a_lost_log_end(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    backup, window_size = tmp_path / "backup", 2**17
+    cluster.api.send_headers(0, make_headers(3, window_size, invalid_share=0))
+    run_backup(cluster, backup)
+    feed_files = list(backup.glob("logs/0/*.records"))
+    cluster.kill_node(0)
+    for path in list_segments(cluster.nodes[0], FEED_LOG):
+        path.unlink()
+    cluster.restart_node(0)
+    wait_until(lambda: "--force-takeover 0" in str(cluster.api.get_status()))
+    run_trafmat("recover", "--config", cluster.nodes[0]["config_path"],
+                "--force-takeover", 0, "--accept-data-loss")
+    wait_until(lambda: cluster.api.get_status()["healthy"])
+
+    run_backup(cluster, backup, "--prune")
+
+    assert feed_files and all(path.exists() for path in feed_files)
+    run_trafmat("restore", "--from", min(backup.glob("manifest-*")), "--verify")
+
+
 def test_first_backup_finishes_although_retention_overtakes_each_attempt(start_cluster, tmp_path):
     feed_count = 14
     cluster = start_cluster(node_count=1, feed_count=feed_count)
