@@ -13,6 +13,8 @@ TIMEOUT_SECONDS = 240
 # Below the ports that `trafmat up --base-port 0` and the kernel select; one range per test worker.
 # `trafmat init` gives node N the ports from BASE_PORT + 100 + 4 * N, so a range holds 15 nodes.
 BASE_PORT = 4000 + 160 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+# LeakSanitizer fails at the exit of a traced process.
+STRACE_COMMAND = ["strace", "-f", "-E", "LSAN_OPTIONS=detect_leaks=0"]
 
 
 @functools.cache

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from harness.collection import open_collector, run_collect, wait_for_seen_packets
-from harness.processes import BINARY, TIMEOUT_SECONDS, wait_until
+from harness.processes import BINARY, STRACE_COMMAND, TIMEOUT_SECONDS, wait_until
 from harness.reference import make_headers
 from harness.sflow import SflowAgent, find_free_udp_port, get_queued_bytes
 from harness.streams import PCAP_HEADER, deliver_spool, make_capture, wait_for_totals  # noqa: F401
@@ -124,7 +124,7 @@ def test_termination_waits_for_a_slow_spool(start_cluster, start_collector, tmp_
     # Only the first synchronization of a frame is delayed, beyond the shutdown timeout.
     tracer = start_collector(
         cluster.cluster_file, "--spool-dir", tmp_path / "spool", f"udp://:{port}",
-        wrapper=["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync", "-e",
+        wrapper=[*STRACE_COMMAND, "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fsync", "-e",
                  "inject=fsync:delay_enter=7s:when=1"])
     wait_for_socket(port)
     SflowAgent(1).send_headers(port, make_valid_headers(500))
@@ -150,8 +150,8 @@ def test_file_deleted_after_the_first_retry_is_a_loss_despite_a_slow_listing(
     # Only the first getdents64 call of each thread is delayed.
     tracer = start_collector(
         cluster.cluster_file, "--follow", directory,
-        wrapper=["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=getdents64", "-e",
-                 "inject=getdents64:delay_enter=1s:when=1"])
+        wrapper=[*STRACE_COMMAND, "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=getdents64",
+                 "-e", "inject=getdents64:delay_enter=1s:when=1"])
     assert any(line.startswith(b"retrying") for line in tracer.stderr)
     (directory / "1.pcap").unlink()
     cluster.restart_node(0)

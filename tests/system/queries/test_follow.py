@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import trafmat
-from harness.processes import BINARY, run_trafmat, wait_until
+from harness.processes import BINARY, STRACE_COMMAND, run_trafmat, wait_until
 from harness.reference import check_answer, make_headers
 from harness.volume import make_records, post_records
 from system.recovery.test_lost_segments import accept_loss, list_written_segments
@@ -77,7 +77,7 @@ def test_command_synchronizes_its_output_before_its_cursor(start_cluster, tmp_pa
     cluster.api.send_headers(0, HEADERS[0], end=WINDOW_SIZE)
     with (tmp_path / "answers").open("w") as output:
         subprocess.run(
-            ["strace", "-f", "-o", tmp_path / "trace", "-e", "trace=write,fdatasync,/rename",
+            [*STRACE_COMMAND, "-o", tmp_path / "trace", "-e", "trace=write,fdatasync,/rename",
              BINARY, "follow", "--cluster", cluster.cluster_file, "--level", "17", "--from=-1h",
              "--count", "1", "--cursor-file", tmp_path / "cursor"], stdout=output, check=True)
     trace = (tmp_path / "trace").read_text()

@@ -34,7 +34,7 @@ void raise_maximum(std::atomic<std::int64_t>& maximum, std::int64_t value) {
   }
 }
 
-void* record_allocation(void* pointer) {
+[[maybe_unused]] void* record_allocation(void* pointer) {
   const std::int64_t byte_count = allocated_bytes += std::int64_t(malloc_usable_size(pointer));
   if (const trafmat::MemoryBudget* budget = compared_budget) {
     raise_maximum(peak_bytes, byte_count);
@@ -43,7 +43,7 @@ void* record_allocation(void* pointer) {
   return pointer;
 }
 
-void free_allocation(void* pointer) {
+[[maybe_unused]] void free_allocation(void* pointer) {
   allocated_bytes -= std::int64_t(malloc_usable_size(pointer));
   std::free(pointer);
 }
@@ -51,7 +51,10 @@ void free_allocation(void* pointer) {
 }  // namespace
 
 // The standard library's other forms call these, but those of a sanitizer do not.
-#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr bool kRecordsAllocations = false;
+#else
+constexpr bool kRecordsAllocations = true;
 void* operator new(std::size_t size) { return record_allocation(std::malloc(size)); }
 void* operator new(std::size_t size, std::align_val_t alignment) {
   return record_allocation(memalign(static_cast<std::size_t>(alignment), size));
@@ -81,6 +84,9 @@ class AllocationTest : public testing::TestWithParam<reference::Attack> {
     compared_budget = &service_.memory;
     run_job();
     compared_budget = nullptr;
+    if (!kRecordsAllocations) {
+      return;
+    }
     EXPECT_LE(peak_unreserved_bytes - (start_bytes - reserved_bytes), kMaxUnreservedBytes) << name;
     EXPECT_LE(peak_bytes - start_bytes, static_cast<std::int64_t>(kBudgetBytes / 2)) << name;
   }
