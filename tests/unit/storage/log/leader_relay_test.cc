@@ -103,20 +103,24 @@ class LeaderRelayWithoutCellsTest : public LeaderRelayTest {
 TEST_F(LeaderRelayWithoutCellsTest, QueriesOfAllNodesShareTheCallsToManyLeaders) {
   ASSERT_FALSE(placement_->has_cells());
   constexpr std::uint32_t kCallerCount = 50;  // Per node.
-  std::vector<Future<std::vector<Answers>>> results;
-  for (NodeId node = 0; node < kFeedCount; ++node) {
-    std::vector<Task<Answers>> tasks;
-    std::generate_n(std::back_inserter(tasks), kCallerCount, [&] { return query_tails(node); });
-    results.push_back(start_on_node(node, gather_results(std::move(tasks))));
-  }
-  for (const auto& result : results) {
-    ASSERT_TRUE(wait_until([&] { return result.is_ready(); }));
-    for (const Answers& answers : result.get_value()) {
-      expect_tails(answers, 1);
-    }
-  }
   // Without sharing, each query calls each of the kFeedCount leaders.
-  EXPECT_LT(call_count_, kFeedCount * kCallerCount * kFeedCount * 9 / 10);
+  constexpr std::uint32_t kUnsharedCallCount = kFeedCount * kCallerCount * kFeedCount;
+  // So does a query that the relay has not answered within 0.5 s, hence the repetition.
+  EXPECT_TRUE(wait_until([&] {
+    call_count_ = 0;
+    std::vector<Future<std::vector<Answers>>> results;
+    for (NodeId node = 0; node < kFeedCount; ++node) {
+      std::vector<Task<Answers>> tasks;
+      std::generate_n(std::back_inserter(tasks), kCallerCount, [&] { return query_tails(node); });
+      results.push_back(start_on_node(node, gather_results(std::move(tasks))));
+    }
+    for (const auto& result : results) {
+      for (const Answers& answers : cluster_.get_node(0).run_blocking(result.wait())) {
+        expect_tails(answers, 1);
+      }
+    }
+    return call_count_ < kUnsharedCallCount * 9 / 10;
+  }));
 }
 
 TEST_F(LeaderRelayTest, QueryNeverGetsTheAnswerOfAnEarlierCall) {

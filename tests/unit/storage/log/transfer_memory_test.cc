@@ -50,12 +50,21 @@ TEST_F(TransferMemoryTest, ReadForAnotherNodeIsCharged) {
 
 TEST_F(TransferMemoryTest, ReadForAnotherNodeReservesOnlyItsResponse) {
   start_cluster(3);
-  append_until(6);
-  ASSERT_TRUE(wait_until([&] { return stores_all_records(0, 6); }));
   const SegmentStore& store = *cluster_->get_log_node(0).store;
-  const ReplicaRequest request{.operation = ReplicaOperation::kRead,
-                               .segment = store.list_segments().front().id,
-                               .query = {.max_bytes = 1}};
+  // Six records span two entries of a segment's index. A slow member can end a segment earlier.
+  std::optional<SegmentId> segment;
+  for (std::uint64_t record_count = 6; !segment; record_count += 6) {
+    ASSERT_LT(record_count, 600);
+    append_until(record_count);
+    ASSERT_TRUE(wait_until([&] { return stores_all_records(0, record_count); }));
+    for (const SegmentInfo& info : store.list_segments()) {
+      if (info.id.log == 0 && info.sequences.size() >= pattern_.get_sequence(6)) {
+        segment = info.id;
+      }
+    }
+  }
+  const ReplicaRequest request{
+      .operation = ReplicaOperation::kRead, .segment = *segment, .query = {.max_bytes = 1}};
   MemoryBudget memory(std::size_t{1} << 30);
   std::size_t reserved_bytes = 0;
   const auto record_reservation = [&]() -> Task<Result<ReplicaResponse>> {
