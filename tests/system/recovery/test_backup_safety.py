@@ -48,6 +48,12 @@ def serve_proxy(cluster, on_response):
         protocol_version = "HTTP/1.1"
 
         def do_GET(self):
+            # A client repeats its request if a probe fails while on_response stops the cluster.
+            if self.path == "/healthz":
+                self.send_response(200)
+                self.send_header("Content-Length", 0)
+                self.end_headers()
+                return
             api = Api(cluster.api.addresses, cluster.read_token("operator"))
             response = api.request("GET", self.path)
             on_response(self.path, response)
