@@ -163,7 +163,16 @@ TEST_F(LogServiceTest, RetentionDeletesSegmentsBelowRecordedFloor) {
   pattern_.valid_count = kLargestWindow / 8;
   options_.log.feed_retention.max_bytes = 512 << 10;
   start_cluster(3);
-  append_until(160);
+  // A segment grows while its successor is created, and one above max_bytes would be kept.
+  constexpr std::uint64_t kRecordsPerSegment = 16;
+  for (std::uint64_t count = 1; count <= 160 / kRecordsPerSegment; ++count) {
+    append_until(count * kRecordsPerSegment);
+    ASSERT_TRUE(wait_until([&] {
+      const LogStatus status = get_status();
+      const std::uint64_t expired_records = status.tail.sequence_floor / pattern_.get_sequence(1);
+      return status.segment_count + (expired_records / kRecordsPerSegment) > count;
+    }));
+  }
 
   ASSERT_TRUE(wait_until([&] { return get_status().tail.sequence_floor > 0; }));
   for (NodeId node = 0; node < 3; ++node) {
