@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+import urllib3
 from harness.processes import TIMEOUT_SECONDS
 from trafmat import liveness, transport
 
@@ -72,6 +73,22 @@ def test_fast_handshake_keeps_the_timeout_of_slow_probes(running_url):
     client = transport.Transport(urls, None, None, LONG_TIMEOUT_SECONDS, TIMEOUT_SECONDS)
 
     assert client.request_json("/v1/test", {}, bytes(1)) == 1
+
+
+def test_time_of_a_download_is_not_part_of_retry_timeout(running_url, monkeypatch):
+    clock = SimpleNamespace(now=1000.0, monotonic=lambda: clock.now, sleep=lambda seconds: None)
+    monkeypatch.setattr(transport, "time", clock)
+    failure_seconds = [0, 70]
+
+    def read_body(response):
+        if not failure_seconds:
+            return response.read()
+        clock.now += failure_seconds.pop(0)
+        raise urllib3.exceptions.ProtocolError("the connection has stalled")
+
+    client = transport.Transport([running_url], None, None, LONG_TIMEOUT_SECONDS, 60)
+
+    assert client.send_request("/v1/test", {}, bytes(3), read_body) == b"3"
 
 
 def test_stalled_response_is_awaited_for_as_long_as_it_has_been_arriving(monkeypatch):

@@ -91,16 +91,27 @@ class Transport:
         """
         query_string = encode_parameters(parameters)
         target = f"{path}?{query_string}" if query_string else path
-        deadline = None
+        deadline: float | None = None
         backoff_seconds = MIN_BACKOFF_SECONDS
         node_count = len(self._urls)
         ready_times = [0.0] * node_count  # When each node may be called again.
         failure: TrafmatError | None = None
         node_index = self._node_index
+
+        def read_body_and_extend_deadline(response: Any) -> T:
+            """The cluster is not unavailable while it sends a body."""
+            nonlocal deadline
+            start_time = time.monotonic()
+            try:
+                return read_body(response)
+            finally:
+                if deadline is not None:
+                    deadline += time.monotonic() - start_time
+
         while True:
             url = self._urls[node_index]
             try:
-                return self._call_node(url + target, body, read_body)
+                return self._call_node(url + target, body, read_body_and_extend_deadline)
             except UnavailableError as error:
                 failure = error
                 ready_times[node_index] = time.monotonic() + error.retry_after

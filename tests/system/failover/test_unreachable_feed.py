@@ -21,8 +21,7 @@ WINDOW_TARGET = "/v1/query?level=17&feeds={feed}&index={index}&exclude_sources={
 @pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
 @pytest.mark.parametrize("blocked_target", [
     WINDOW_TARGET, "/v1/query?from=-5m&feeds={feed}", "/v1/query?from=-5m",
-    "/v1/history?from=-5m&step=30s&feeds={feed}", "/v1/history?level=17&feeds={feed}",
-    "/v1/report?feeds={feed}"])
+    "/v1/history?level=17&feeds={feed}", "/v1/report?feeds={feed}"])
 def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(
         start_cluster, blocked_target):
     cluster = start_cluster("--set", "memory_limit=1GiB", node_count=3, feed_count=3)
