@@ -8,3 +8,4 @@
 - **Test.** `test_blocked_feed_causes_no_lasting_refusal_for_other_feeds`, outside CI because it depends on timing.
 - **Cost.** In those 10 s, each evaluation and each time range reads its feeds' boundaries or tails twice.
 - **What remains.** The requests that were admitted before the first failure hold their slots: `test_blocked_feed_causes_no_refusal_for_other_feeds`.
+  A second tester found the same with the memory of large responses, which is reserved before the handler runs: `test_large_responses_of_an_unreachable_feed_cause_no_refusal`.

@@ -8,3 +8,4 @@
 - **Test.** `test_smaller_node_refuses_an_earlier_table_that_exceeds_its_memory`.
 - **Cost.** One more pass over the record per load, which was not timed. A large node's query is refused too if it needs a shard of the small one.
 - **What remains.** One of the seven, with 50 MB of labels, loads but leaves too little for the sums, so the small node's own queries get 429.
+  A second tester found that reading the largest records, before the refusal, takes a node of 192 MiB to 234 MiB.

@@ -18,12 +18,7 @@ BLOCKED_ANALYST_COUNT = 100
 WINDOW_TARGET = "/v1/query?level=17&feeds={feed}&index={index}&exclude_sources={address}"
 
 
-@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
-@pytest.mark.parametrize("blocked_target", [
-    WINDOW_TARGET, "/v1/query?from=-5m&feeds={feed}", "/v1/query?from=-5m",
-    "/v1/history?level=17&feeds={feed}", "/v1/report?feeds={feed}"])
-def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(
-        start_cluster, blocked_target):
+def list_statuses_of_other_feed(start_cluster, blocked_target, other_target=WINDOW_TARGET):
     cluster = start_cluster("--set", "memory_limit=1GiB", node_count=3, feed_count=3)
     for feed in range(3):
         headers = make_headers(feed, WINDOW_COUNT << 17, invalid_share=0)
@@ -48,7 +43,7 @@ def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(
     def collect_statuses(feed):
         statuses = []
         while time.monotonic() < deadline:
-            target = blocked_target if feed == paused_feed else WINDOW_TARGET
+            target = blocked_target if feed == paused_feed else other_target
             statuses.append(api.request_once("GET", target.format(
                 feed=feed, index=random.randrange(WINDOW_COUNT),
                 address=f"1.2.{random.randrange(256)}.{random.randrange(256)}")).status)
@@ -65,4 +60,13 @@ def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-    assert 429 not in statuses
+    return statuses
+
+
+@pytest.mark.skipif(not RUNS_SLOW_TESTS, reason="needs TRAFMAT_SLOW_TESTS=1")
+@pytest.mark.parametrize("blocked_target", [
+    WINDOW_TARGET, "/v1/query?from=-5m&feeds={feed}", "/v1/query?from=-5m",
+    "/v1/history?level=17&feeds={feed}", "/v1/report?feeds={feed}"])
+def test_queries_of_an_unreachable_feed_cause_no_refusal_for_other_feeds(
+        start_cluster, blocked_target):
+    assert 429 not in list_statuses_of_other_feed(start_cluster, blocked_target)

@@ -12,12 +12,12 @@ LONG_LABEL_COUNT = 250_000
 QUERY_TARGET = "/v1/query?level=22&index=0&group=networks"
 
 
-def set_table_and_shrink_node(start_cluster, row_count):
+def set_table_and_shrink_node(start_cluster, row_count, stride=1, label_size=200):
     """Returns the APIs of the small and the large node, with a token for label queries."""
     cluster = start_cluster("--memory-limit", "2GiB", node_count=2, feed_count=1)
-    rows = "".join(f"{1 + (index >> 16)}.{index >> 8 & 255}.{index & 255}.0/24,"
-                   f"{f'{index:0200}' if index < LONG_LABEL_COUNT else index % 1000}\n"
-                   for index in range(row_count))
+    rows = "".join(f"{1 + (network >> 16)}.{network >> 8 & 255}.{network & 255}.0/24,"
+                   f"{str(index).zfill(label_size) if index < LONG_LABEL_COUNT else index % 1000}\n"
+                   for index, network in enumerate(range(0, stride * row_count, stride)))
     assert cluster.api.request("PUT", "/v1/labels/networks", rows).status == 200
     cluster.api.send_headers(0, make_headers(0, 1 << 22, invalid_share=0))
     cluster.kill_node(0)
