@@ -340,7 +340,7 @@ TEST(IpfixTest, SamplesWithTheIdOfAFormerOptionsTemplateAreALoss) {
       messages.push_back(
           make_timed_message(200 + index, index, make_ipfix_set(257, encode_u16({1, 1, 9}))));
     }
-    messages.push_back(make_timed_message(400, count, make_ipfix_set(256, make_sample(1, 0))));
+    messages.push_back(make_timed_message(400, count, make_templates()));
     const DecodedInput input = decode_messages(messages);
     EXPECT_EQ(input.sampling_rates, std::vector<std::uint32_t>(99, 100));
     EXPECT_NE(input.total_loss.unknown_loss_count, 0U);
