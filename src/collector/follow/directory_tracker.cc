@@ -91,16 +91,26 @@ std::uint64_t hash_fingerprint(const FileHead& head, std::uint64_t seed) {
   return XXH3_64bits_withSeed(head.fingerprint.data(), head.fingerprint.size(), seed);
 }
 
-// Whether `entry` was created for its first packet, and written before `later_time`. A late upload
-// is written after its successor's first packet, so this is a capture after a backward clock step.
-bool is_local_capture_before(const ListingEntry& entry, CaptureTime later_time) {
+// Whether `entry` was opened for its first packet, and before `later_time`. A late upload is opened
+// after its successor's first packet, so this is a capture after a backward clock step.
+bool is_local_capture_before(const ListingEntry& entry, bool has_known_inode,
+                             CaptureTime later_time) {
   constexpr CaptureTime kMaxCaptureDelay = 2 * kMicrosecondsPerSecond;  // tcpdump buffers for 1 s.
-  // An overwritten file has the birth time of its earlier content.
   const auto birth_time = static_cast<CaptureTime>(entry.status.id.get_birth_time() / 1000);
-  const std::int64_t change_time = (entry.status.change_time + kFileTimeResolution.count()) / 1000;
+  const auto change_time =
+      static_cast<CaptureTime>((entry.status.change_time + kFileTimeResolution.count()) / 1000);
   const CaptureTime first_time = entry.head.first_key.time;
+  // An overwritten file has the birth time of its earlier content.
+  const bool may_be_overwritten = has_known_inode || birth_time + kMaxCaptureDelay < first_time;
   return birth_time != 0 && birth_time <= first_time + kMaxCaptureDelay &&
-         std::cmp_less_equal(first_time, change_time) && std::cmp_less(change_time, later_time);
+         first_time <= change_time && (may_be_overwritten ? change_time : birth_time) < later_time;
+}
+
+bool has_inode(const InputLedger& ledger, const FileId& id) {
+  return std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& entry) {
+    return std::ranges::any_of(entry->files,
+                               [&](const FileIdentity& file) { return file.status.id == id; });
+  });
 }
 
 // Returns whether the feed had later packets of a follower before it had any of the file.
@@ -111,12 +121,13 @@ bool record_late_upload(const ListingEntry& entry, InputLedger& ledger) {
     return false;
   }
   const std::uint64_t mark = hash_fingerprint(entry.head, /*seed=*/UINT64_MAX);
+  const bool has_known_inode = has_inode(ledger, entry.status.id);
   if (!ledger.has_first_key(entry.head.first_key) &&
       ledger.find_unchanged_file(entry.status) == nullptr &&
       std::ranges::any_of(ledger.get_entries() | std::views::values, [&](const auto& other) {
         return !other->is_hdr && other->first_key.time > entry.head.first_key.time &&
                other->observation_point.id != 0 && !other->clock_offset &&
-               !is_local_capture_before(entry, other->first_key.time);
+               !is_local_capture_before(entry, has_known_inode, other->first_key.time);
       })) {
     std::ignore = ledger.record_refusal(mark);
   }

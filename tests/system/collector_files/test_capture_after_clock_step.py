@@ -1,4 +1,4 @@
-"""A running capture on the follower's host, whose clock has stepped back by an hour."""
+"""A running capture on the follower's host, whose clock has stepped back."""
 
 import os
 import subprocess
@@ -15,20 +15,24 @@ from system.collector_files.test_unproven_continuity import wait_for_losses
 from system.collector_streams.test_delayed_paths import make_record
 
 
-@pytest.mark.parametrize("is_ring", [False, True], ids=["new_inode", "reused_inode"])
-def test_buffered_capture_is_no_loss_after_a_restart(cluster, directory, is_ring):  # noqa: F811
+@pytest.mark.parametrize("is_ring, step_seconds", [(False, 3600), (True, 3600), (False, 0.2)])
+def test_buffered_capture_is_no_loss_after_a_restart(
+        cluster, directory, is_ring, step_seconds):  # noqa: F811
     """Without -U, tcpdump writes blocks of 4,096 bytes, so its file ends within a record."""
     if int(subprocess.check_output(["stat", "--format=%W", directory])) == 0:
         pytest.skip("needs a file system with birth times")
     if is_ring:
         write_idle_file(directory / "1.pcap", PCAP_HEADER + make_record(time.time() - 60, 1000))
         run_collect(cluster, directory / "1.pcap")
-    write_idle_file(directory / "0.pcap", PCAP_HEADER + make_record(time.time() + 3600, 0))
     with open(directory / "1.pcap", "wb", buffering=0) as file:
-        start_time = time.time() - 0.5
+        open_time = os.fstat(file.fileno()).st_ctime
+        write_idle_file(directory / "0.pcap",
+                        PCAP_HEADER + make_record(open_time + step_seconds, 0))
+        start_time = open_time - 0.5
         records = [make_record(start_time + index / 10_000, index) for index in range(1, 201)]
         with open_collector(cluster, "--follow", directory) as follower:
             wait_until(lambda: get_feed_status(cluster, is_ring + 1))
+            wait_until(lambda: time.time() > open_time + 0.3)  # The small step has elapsed.
             file.write(PCAP_HEADER + b"".join(records[:100]) + records[100][:20])
             wait_until(lambda: get_feed_status(cluster, is_ring + 101))
             follower.terminate()
