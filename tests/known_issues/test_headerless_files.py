@@ -1,9 +1,12 @@
 """Followed files without their header, as after `copytruncate`."""
 
+import os
+
 from harness.collection import open_collector
 from harness.processes import wait_until
 from known_issues.expected_failures import check_promise, expect_failure
-from system.collector_files.test_rotated_files import get_feed_status, make_records, write_idle_file
+from system.collector_files.test_rotated_files import (
+    FILE_HEADER, get_feed_status, make_records, write_idle_file)
 from system.collector_files.test_unproven_continuity import wait_for_losses
 from system.collector_streams.test_repeated_handover_packets import make_pcapng
 
@@ -32,3 +35,17 @@ def test_capture_that_ends_with_the_cut_packet_is_not_sent(cluster, directory):
         status = wait_until(lambda: get_feed_status(cluster, 100))
 
     check_promise(status["valid_packets"] == 100, status)
+
+
+@expect_failure("a hole that a follower finds at its start is taken for a truncation's")
+def test_upload_with_a_hole_at_the_start_of_the_follower_is_no_loss(cluster, directory):
+    content = FILE_HEADER + make_records(0, 1000)
+    with open(directory / "0.pcap", "wb") as file:
+        os.pwrite(file.fileno(), content[20_000:], 20_000)
+        with open_collector(cluster, "--follow", directory):
+            wait_until(lambda: get_feed_status(cluster, 1))
+            os.pwrite(file.fileno(), content[:20_000], 0)
+            file.close()
+            status = wait_until(lambda: get_feed_status(cluster, 1000))
+
+    check_promise(status["unknown_losses"] == 0, status)

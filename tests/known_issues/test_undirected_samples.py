@@ -2,12 +2,13 @@
 
 import struct
 
-from harness.collection import open_collector
+from harness.collection import open_collector, run_collect
 from known_issues.expected_failures import check_promise, expect_failure
-from known_issues.feed_counts import check_exact_or_stated, wait_for_feed_counts
+from known_issues.feed_counts import (
+    check_exact_or_stated, wait_for_command_counts, wait_for_feed_counts)
 from system.sampling.test_sample_and_segment_counts import analyze_file
 from system.sampling.test_sampled_captures import make_ip_packet, make_ipfix_message, write_capture
-from system.sampling.test_sflow_repeated_traffic import NETWORK, make_datagram
+from system.sampling.test_sflow_repeated_traffic import INTERNAL_INTERFACE, NETWORK, make_datagram
 
 TEMPLATE = (2, struct.pack(">8H", 256, 3, 10, 1, 14, 1, 313, 20))
 
@@ -67,3 +68,19 @@ def test_each_time_range_with_doubtful_samples_states_a_loss(cluster, directory)
 
     assert loss_counts[0] > 0
     check_promise(loss_counts[1] > loss_counts[0], loss_counts)
+
+
+@expect_failure("a few forwarded samples with other sources equal those of a device's own packets")
+def test_short_command_of_forwarded_samples_is_no_loss(cluster, directory):
+    """The agent omits the input port of egress samples. Its samplers first draw equal sources."""
+    ports = [(3, 3, INTERNAL_INTERFACE), (4, INTERNAL_INTERFACE, 4)]
+    datagrams = [make_datagram(1, index, index // 2, ports[index % 2],
+                               index // 2 if index < 40 else index) for index in range(50)]
+
+    for number, part in enumerate([datagrams[:40], datagrams[40:]]):
+        result = run_collect(cluster, "--input-format=sflow",
+                             write_capture(directory / f"{number}.pcap", part, number))
+
+    counts = wait_for_command_counts(cluster, result)
+    assert counts["valid_packets"] == 25
+    check_promise(counts["unknown_losses"] == 0, counts)
