@@ -11,3 +11,5 @@ Found by a model, in the sanitizer runs before 0.5.0. No product code was at fau
 | `test_backup_that_spans_a_rollback_has_only_the_new_history` | The test's proxy forwarded `/healthz` to the cluster that it was restoring. If that took about 6 s, the client repeated its first request, and never saw the old history. | The proxy answers `/healthz` itself. |
 
 The last three could also have failed in a release build on a busy machine.
+
+`backup_fuzzer` was outdated too: it required every manifest to parse, but one of a later feature version is refused by design. It now requires that refusal.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
+#include "rpc/feature_version.h"
 #include "server/backup/backup_directory.h"
 
 // This replaces the shared library's function. With a constant checksum, mutated bytes reach the
@@ -93,14 +94,19 @@ void test_input(ByteSpan input) {
   const google::protobuf::LogSilencer log_silencer;
   const Result<wire::BackupManifest> manifest =
       parse_backup_manifest(std::string(as_string_view(input)));
-  TRAFMAT_CHECK(manifest.ok() || manifest.error().code == ErrorCode::kCorrupt);
+  TRAFMAT_CHECK(manifest.ok() || manifest.error().code == ErrorCode::kCorrupt ||
+                manifest.error().message.starts_with("the backup has feature_version="));
   if (wire::BackupManifest message;
       message.ParseFromArray(input.data(), static_cast<int>(input.size()))) {
     message.DiscardUnknownFields();
     const Result<wire::BackupManifest> copy =
         parse_backup_manifest(serialize_table_message(message));
-    TRAFMAT_CHECK(copy.ok(), "{}", copy.error().message);
-    check_paths(*copy);
+    if (message.feature_version() > get_supported_feature_versions().maximum) {
+      TRAFMAT_CHECK(!copy.ok());
+    } else {
+      TRAFMAT_CHECK(copy.ok(), "{}", copy.error().message);
+      check_paths(*copy);
+    }
   }
   // A restore that skips parts reads every file that the verification has accepted.
   const std::optional<std::size_t> record_count = count_records(input, {});
