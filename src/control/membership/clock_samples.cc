@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace trafmat {
 
@@ -38,7 +39,10 @@ ClockOffset ClockSamples::select_offset(ClockOffset own_offset, BootTime now) {
   std::ranges::sort(offsets);
   const ClockOffset lower = offsets[(offsets.size() - 1) / 2];
   const ClockOffset upper = offsets[offsets.size() / 2];
-  if (!agreed_offset_ && lower != upper) {
+  const std::size_t agreeing_count = std::ranges::count_if(
+      offsets, [&](ClockOffset offset) { return std::abs(offset - lower) <= 2 * kTolerance; });
+  const bool lacks_clocks = offsets.size() < clock_count_ && 2 * agreeing_count <= clock_count_;
+  if (!agreed_offset_ && (lower != upper || lacks_clocks)) {
     return lower;
   }
   return agreed_offset_.emplace(std::clamp(agreed_offset_.value_or(lower), lower, upper));

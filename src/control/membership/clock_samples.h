@@ -25,6 +25,10 @@ class ClockSamples {
   // The wall clock of `node` showed `time` between `send_time` and `receive_time`.
   void add_sample(NodeId node, UnixMicros time, BootTime send_time, BootTime receive_time);
 
+  // How many clocks there would be, with this node's, if all nodes ran. The first majority must be
+  // one of those, because the nodes of one host can be the first to start.
+  void set_clock_count(std::size_t count) { clock_count_ = count; }
+
   // A peer that has seen a majority used `offset`. It decides a tie until this node has seen one.
   void inherit_offset(ClockOffset offset) { agreed_offset_ = agreed_offset_.value_or(offset); }
 
@@ -45,6 +49,7 @@ class ClockSamples {
 
   std::map<NodeId, Sample> samples_;
   std::optional<ClockOffset> agreed_offset_;
+  std::size_t clock_count_ = 0;
 };
 
 }  // namespace trafmat

@@ -151,6 +151,14 @@ Task<> ClusterClock::schedule_polls() {
 Task<> ClusterClock::poll_peers(ClockOffset own_offset) {
   std::vector<Task<Status>> polls;
   const PlacementPtr placement = context_.placements.get_placement();
+  {
+    const std::size_t node_count =
+        std::ranges::count_if(placement->nodes, [](const NodeInfo& node) {
+          return node.is_up || (!node.is_draining && !node.rpc_address.empty());
+        });
+    const std::lock_guard lock(mutex_);
+    samples_.set_clock_count(std::min(node_count, kMaxClockCount));
+  }
   for (const NodeId node : select_clock_peers(*placement, context_.config.node_id)) {
     polls.push_back(poll_peer(node));
   }

@@ -94,6 +94,23 @@ TEST(ClockSamplesTest, RestartedNodeInheritsTheMajorityThatItsPeerHasSeen) {
   EXPECT_EQ(samples.select_offset(kTrueOffset, kNow), kTrueOffset);
 }
 
+TEST(ClockSamplesTest, HostThatStartsFirstIsNoMajority) {
+  ClockSamples samples;
+  samples.set_clock_count(9);
+  for (NodeId node = 1; node <= 5; ++node) {
+    add_exact_sample(samples, node, kTrueOffset + (node <= 2 ? kDay : 0));
+    samples.select_offset(kTrueOffset + kDay, kNow);
+    EXPECT_FALSE(samples.has_agreement()) << node;
+  }
+  EXPECT_EQ(samples.select_offset(kTrueOffset + kDay, kNow),
+            kTrueOffset + ClockSamples::kTolerance);
+
+  add_exact_sample(samples, 6, kTrueOffset);
+  add_exact_sample(samples, 7, kTrueOffset);
+  samples.select_offset(kTrueOffset + kDay, kNow);
+  EXPECT_TRUE(samples.has_agreement());
+}
+
 TEST(ClockSamplesTest, SamplesOutlastAPauseButExpire) {
   ClockSamples samples;
   add_exact_sample(samples, 1, kTrueOffset);
