@@ -7,3 +7,5 @@
 - **Test:** `test_wrong_clocks_of_adjacent_nodes_change_no_time`, `ClockPeersTest.OneOfThreeHostsSuppliesAMinorityOfTheClocks`.
 - **Cost:** up to eight small calls per node and second instead of four, and their connections.
 - **Not covered:** while other nodes are down, the wrong clocks can be most of those that run.
+- **A second tester** lost packets at a cold start: the wrong host's three nodes started first and agreed, and the next three inherited that time in the tie. A first majority must now be one of all nodes that are not drained
+  (`ClockSamplesTest.HostThatStartsFirstIsNoMajority`; the tester's script passes). Until then a tie takes the earlier clock. That costs a node 3 s before its first frame if it starts while half of the nodes are down.

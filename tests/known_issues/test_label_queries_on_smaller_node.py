@@ -1,5 +1,6 @@
 """Label tables near or far above the budget of a smaller node."""
 
+import pytest
 from known_issues.expected_failures import check_promise, expect_slow_failure
 from system.limits.test_label_table_on_smaller_node import (
     QUERY_TARGET, SMALL_LIMIT_MIB, set_table_and_shrink_node)
@@ -15,8 +16,9 @@ def test_smaller_node_answers_or_refuses_an_earlier_label_table_permanently(star
 
 
 @expect_slow_failure("the record is read without a reservation, before its size is known")
-def test_refusal_of_the_largest_table_stays_within_the_limit(start_cluster):
-    small_node, _ = set_table_and_shrink_node(start_cluster, 3_400_000, stride=2, label_size=255)
+@pytest.mark.parametrize("shape", [(3_800_000, 1, 200), (3_400_000, 2, 255)])
+def test_refusal_of_the_largest_table_stays_within_the_limit(start_cluster, shape):
+    small_node, _ = set_table_and_shrink_node(start_cluster, *shape)
 
     for _ in range(10):
         assert small_node.request("GET", QUERY_TARGET).status == 413

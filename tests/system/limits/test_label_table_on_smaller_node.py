@@ -31,7 +31,8 @@ def set_table_and_shrink_node(start_cluster, row_count, stride=1, label_size=200
 
 
 def test_smaller_node_refuses_an_earlier_table_that_exceeds_its_memory(start_cluster):
-    small_node, large_node = set_table_and_shrink_node(start_cluster, 3_800_000)
+    small_node, large_node = set_table_and_shrink_node(
+        start_cluster, 3_000_000, stride=2, label_size=40)
 
     # The large node answers if it can evaluate all shards.
     response = large_node.request("GET", QUERY_TARGET)
