@@ -52,6 +52,21 @@ std::string format_appended_keys_prefix(NodeId holder) {
   return fmt::format("/trafmat/audit/appended/{}/", holder);
 }
 
+// Followed by a node and a time: the keys that this node expects since the removal of another one,
+// without having had their records.
+constexpr const char* kInheritedKeysPrefix = "/trafmat/audit/inherited/";
+
+// Returns the audit keys in all values under `prefix`.
+Task<Result<std::vector<AuditKey>>> read_audit_keys(EtcdClient& etcd, std::string prefix) {
+  TRAFMAT_CO_ASSIGN(const EtcdRangeResult result,
+                    co_await etcd.get_range(EtcdKeyRange::from_prefix(prefix)));
+  std::vector<AuditKey> keys;
+  for (const EtcdEntry& entry : result.entries) {
+    std::ranges::copy(parse_audit_keys(entry.value), std::back_inserter(keys));
+  }
+  co_return keys;
+}
+
 // As format_drain_key(), for a process that was down. Other nodes write and delete it.
 std::string format_stopped_drain_key(NodeId node) {
   return fmt::format("/trafmat/audit/drained_while_down/{}", node);
@@ -278,13 +293,7 @@ Task<Result<std::optional<std::vector<AuditKey>>>> AuditLog::find_absent_keys_of
 }
 
 Task<Result<std::vector<AuditKey>>> AuditLog::read_appended_keys(NodeId node) {
-  const EtcdKeyRange range = EtcdKeyRange::from_prefix(format_appended_keys_prefix(node));
-  TRAFMAT_CO_ASSIGN(const EtcdRangeResult result, co_await cluster_.get_etcd().get_range(range));
-  std::vector<AuditKey> keys;
-  for (const EtcdEntry& entry : result.entries) {
-    std::ranges::copy(parse_audit_keys(entry.value), std::back_inserter(keys));
-  }
-  co_return keys;
+  return read_audit_keys(cluster_.get_etcd(), format_appended_keys_prefix(node));
 }
 
 Task<Status> AuditLog::check_node_is_dispensable(NodeId node) {
@@ -301,7 +310,13 @@ Task<Status> AuditLog::check_node_is_dispensable(NodeId node) {
   }
   // A further node may be stopped as soon as this one is reported as drained.
   std::ignore = co_await record_stopped_drains(placement);
-  TRAFMAT_CO_ASSIGN(const auto absent_keys, co_await find_absent_keys_of_node(node));
+  TRAFMAT_CO_ASSIGN(auto absent_keys, co_await find_absent_keys_of_node(node));
+  if (absent_keys && !absent_keys->empty()) {
+    const std::string prefix = fmt::format("{}{}/", kInheritedKeysPrefix, node);
+    TRAFMAT_CO_ASSIGN(const auto inherited, co_await read_audit_keys(cluster_.get_etcd(), prefix));
+    std::erase_if(*absent_keys,
+                  [&](const AuditKey& key) { return std::ranges::count(inherited, key) != 0; });
+  }
   if (!absent_keys && placement->feature_version < kExpectedKeysFeatureVersion) {
     co_return Status{};
   }
@@ -335,14 +350,21 @@ Task<Status> AuditLog::inherit_lost_keys(NodeId node, bool accepts_loss) {
       request.add_records(format_lost_key_line(key));
     }
     const PlacementPtr placement = cluster_.get_placement();
-    std::size_t copy_count = 0;
+    std::set<NodeId> holders = {cluster_.get_node_id()};
     for (const NodeId replica :
          select_replicas(*placement, FailureDomains(*placement), cluster_.get_node_id())) {
-      if (copy_count < placement->get_replica_count() &&
+      if (holders.size() < placement->get_replica_count() &&
           co_await cluster_.call(replica, kRestoreAuditMethod, request)) {
-        ++copy_count;
+        holders.insert(replica);
       }
     }
+    EtcdTransaction transaction;
+    for (const NodeId holder : holders) {
+      transaction.puts.push_back(
+          {fmt::format("{}{}/{}", kInheritedKeysPrefix, holder, get_unix_micros()),
+           format_audit_keys({keys->begin(), keys->end()})});
+    }
+    TRAFMAT_CO_TRY(co_await cluster_.get_etcd().commit_transaction(std::move(transaction)));
   }
   co_return Status{};
 }
@@ -805,6 +827,18 @@ Task<AuditPage> AuditLog::read_page(AuditCursor& cursor) {
     for (std::string& record : *response->message.mutable_records()) {
       if (const auto info = verify_audit_record(record)) {
         page.add_record(info->key, std::move(record));
+      }
+    }
+  }
+  // The nodes that have inherited a lost key may all be drained. Without etcd they are unreachable.
+  if (cluster_.get_status().is_etcd_reachable) {
+    const auto inherited = start_task(co_await asio::this_coro::executor,
+                                      read_audit_keys(cluster_.get_etcd(), kInheritedKeysPrefix));
+    if (co_await inherited.wait_for(kRepairInterval) && inherited.get_value()) {
+      for (const AuditKey& key : *inherited.get_value()) {
+        if (!lost_keys.contains(key)) {
+          lost_keys.emplace(key, cluster_.get_node_id());
+        }
       }
     }
   }

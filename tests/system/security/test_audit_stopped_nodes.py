@@ -26,10 +26,10 @@ def drain_node_while_down(cluster, api, node):
     assert api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
 
 
-def clear_etcd_value(cluster, key):
+def put_etcd_value(cluster, key, value):
     address = json.loads(cluster.cluster_file.read_text())["etcd"][0]["client_address"]
     subprocess.run(["etcdctl", f"--endpoints=https://{address}", "--cacert=ca.pem",
-                    "--cert=node.pem", "--key=node-key.pem", "put", key, ""],
+                    "--cert=node.pem", "--key=node-key.pem", "put", key, value],
                    cwd=cluster.directory / "config", check=True, capture_output=True)
 
 
@@ -43,7 +43,7 @@ def test_stale_expected_keys_do_not_make_a_listing_complete(start_cluster):
         cluster.kill_node(node)
     for node in (3, 4, 5):
         wait_for_state(api, node, "down")
-        clear_etcd_value(cluster, f"/trafmat/audit/expected/{node}")  # As after an outage of etcd.
+        put_etcd_value(cluster, f"/trafmat/audit/expected/{node}", "")  # As after an etcd outage.
         assert api.request("PUT", f"/v1/nodes/{node}/drain").status == 200
 
     assert api.get_json("/v1/audit")["unreachable_nodes"] == [3, 4, 5]
@@ -103,7 +103,7 @@ def test_node_with_the_only_copy_of_a_record_is_not_drained(
     drain_node_while_down(cluster, api, 3)
     wait_for_state(api, 3, "drained")
     if has_stale_keys:  # As if the node had stopped directly after the answer.
-        clear_etcd_value(cluster, "/trafmat/audit/expected/3")
+        put_etcd_value(cluster, "/trafmat/audit/expected/3", "")
     # Stopping all holders instead would need more nodes, and could make segments unavailable.
     for node in range(3):
         cluster.kill_node(node)
@@ -130,3 +130,17 @@ def test_node_with_the_only_copy_of_a_record_is_not_drained(
     if is_disk_lost:  # The node that removed it is not the only one that states the loss.
         cluster.kill_node(0)
         assert len(api.get_json("/v1/audit")["unreachable_nodes"]) > 1
+
+
+def test_node_that_only_states_a_lost_record_is_drained(start_cluster):
+    cluster = start_cluster(node_count=5)
+    api = Api(cluster.api.addresses[:1], cluster.read_token("operator"))
+    drain_node_while_down(cluster, api, 4)
+    put_etcd_value(cluster, "/trafmat/audit/expected/4", "1 2\n")  # Of a record that only it has.
+    wait_until(lambda: api.request("DELETE", "/v1/nodes/4?accept_data_loss=true").status == 200)
+    wait_until(lambda: read_etcd_value(cluster, "/trafmat/audit/expected/1").strip())
+
+    drain_node_while_down(cluster, api, 1)
+
+    wait_for_state(api, 1, "drained")
+    assert len(api.get_json("/v1/audit")["unreachable_nodes"]) > 1
