@@ -62,6 +62,7 @@ bool IpfixSequence::is_old_message(const Message& message) const {
   // An exporter that numbers its messages wrongly stays within one message of next_sequence_.
   const bool has_earlier_number = next_sequence_ && message.export_time <= export_time_ &&
                                   *next_sequence_ - message.sequence > kMaxMessageRecordCount &&
+                                  (!last_sequence_ || message.sequence < *last_sequence_) &&
                                   !is_restart(message, true);
   return next_sequence_ && (has_earlier_time || has_earlier_number) &&
          message.sequence - first_sequence_ < *next_sequence_ - first_sequence_ &&

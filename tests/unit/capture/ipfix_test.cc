@@ -347,6 +347,22 @@ TEST(IpfixTest, SamplesWithTheIdOfAFormerOptionsTemplateAreALoss) {
   }
 }
 
+TEST(IpfixTest, LargeMessagesThatAreNumberedOneByOneAreNoLoss) {
+  std::string samples;
+  for (std::uint32_t index = 0; index < 600; ++index) {
+    samples += make_sample(1, index);
+  }
+  std::vector<std::string> messages;
+  messages.reserve(5);
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    messages.push_back(make_timed_message(
+        100, index, make_templates() + make_ipfix_set(256, samples + make_sample(1, 600 + index))));
+  }
+  const DecodedInput input = decode_messages(messages, {.ipfix_sampling_rate = 10});
+  EXPECT_EQ(input.headers.size(), 5U * 601);
+  EXPECT_EQ(input.total_loss.unknown_loss_count, 0U);
+}
+
 TEST(IpfixTest, UnrelatedRecordsOfBothDirectionsAllCount) {
   // Two routers behind one address, and a probe that states its one interface twice.
   for (const bool is_probe : {false, true}) {
