@@ -1,6 +1,7 @@
 """Followed files without their header, as after `copytruncate`."""
 
 import os
+import struct
 
 from harness.collection import open_collector
 from harness.processes import wait_until
@@ -8,7 +9,7 @@ from known_issues.expected_failures import check_promise, expect_failure
 from system.collector_files.test_rotated_files import (
     FILE_HEADER, get_feed_status, make_records, write_idle_file)
 from system.collector_files.test_unproven_continuity import wait_for_losses
-from system.collector_streams.test_repeated_handover_packets import make_pcapng
+from system.collector_streams.test_repeated_handover_packets import make_packet, make_pcapng
 
 
 @expect_failure("only the records of pcap are searched after a hole")
@@ -49,3 +50,20 @@ def test_upload_with_a_hole_at_the_start_of_the_follower_is_no_loss(cluster, dir
             status = wait_until(lambda: get_feed_status(cluster, 1000))
 
     check_promise(status["unknown_losses"] == 0, status)
+
+
+@expect_failure("nanoseconds below 1 ms after a hole are read as microseconds", strict=False)
+def test_nanosecond_upload_whose_hole_is_filled_counts_once(cluster, directory):
+    content = struct.pack("<I", 0xA1B23C4D) + FILE_HEADER[4:] + b"".join(
+        struct.pack("<4I", 1_700_000_000, 2000 * index, 20, 20) + make_packet(index)
+        for index in range(1000))
+    offset = len(FILE_HEADER) + 36 * 491
+    with open(directory / "0.pcap", "wb") as file:
+        os.pwrite(file.fileno(), content[offset:], offset)
+        with open_collector(cluster, "--follow", directory):
+            wait_until(lambda: get_feed_status(cluster, 1))
+            os.pwrite(file.fileno(), content[:offset], 0)
+            file.close()
+            status = wait_until(lambda: get_feed_status(cluster, 1000))
+
+    check_promise(status["valid_packets"] == 1000, status)

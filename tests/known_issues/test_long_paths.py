@@ -1,6 +1,7 @@
 """Handovers to a longer path whose repeated packets equal those of ordinary traffic."""
 
 import pytest
+from compatibility.test_follower_successors import collect_with_release
 from harness import collection
 from harness.processes import SOURCE_DIRECTORY
 from known_issues.expected_failures import check_promise, expect_failure
@@ -37,3 +38,17 @@ def test_successor_of_a_follower_of_release_0_4_0_adds_no_duplicate(cluster, tmp
 
     status = get_feed_status(cluster, 20_001)
     check_promise(status["valid_packets"] <= 21_000, status)
+
+
+@pytest.mark.skipif(not RELEASE_BINARY.exists(), reason=f"needs {RELEASE_BINARY}")
+@expect_failure("without an overlap, a delay of 3 s equals traffic that recurs every 3 s")
+def test_successor_of_release_0_4_0_on_a_path_3_seconds_longer_is_exact_or_stated(
+        cluster, tmp_path):
+    start = get_start_microseconds()
+    collect_with_release(
+        cluster, tmp_path / "0.pcap", FILE_HEADER + make_records(range(20_000), start))
+    follow_capture(cluster, tmp_path / "second", FILE_HEADER + make_records(
+        range(19_000, 21_000), start + 3_000_000), 21_000)
+
+    status = get_feed_status(cluster, 21_000)
+    check_promise(status["valid_packets"] == 21_000 or status["unknown_losses"], status)

@@ -71,3 +71,21 @@ def test_truncated_late_upload_from_a_host_whose_clock_is_ahead_is_a_loss(cluste
     upload_path.rename(directory / "0.pcap")
 
     check_loss_after_restart(cluster, directory, start)
+
+
+@expect_failure("its times equal those of a local capture after a small clock step", strict=False)
+def test_truncated_late_upload_over_a_new_file_without_packets_is_a_loss(cluster, directory):
+    """The result depends on birth times."""
+    (directory / "ring0").write_bytes(FILE_HEADER)
+    start = (directory / "ring0").stat().st_ctime_ns // 1000
+    with open_collector(cluster, "--follow", directory):
+        write_idle_file(directory / "ring1", FILE_HEADER + make_records(range(200, 300), start))
+        wait_for_feed_counts(cluster, 100)
+    (directory / "ring0").write_bytes((FILE_HEADER + make_records(range(100), start))[:UPLOAD_SIZE])
+
+    with open_collector(cluster, "--format=json", "--follow", directory) as follower:
+        wait_for_feed_counts(cluster, 130)
+        wait_for_listing(directory, 15)  # Exceeds the idle timeout.
+        counts = stop_collector(cluster, follower)
+
+    check_promise(counts["unknown_losses"], counts)

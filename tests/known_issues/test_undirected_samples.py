@@ -84,3 +84,17 @@ def test_short_command_of_forwarded_samples_is_no_loss(cluster, directory):
     counts = wait_for_command_counts(cluster, result)
     assert counts["valid_packets"] == 25
     check_promise(counts["unknown_losses"] == 0, counts)
+
+
+@expect_failure("one forwarded packet ends the doubt about a command's fewer than 96 other samples")
+def test_own_packets_beside_a_forwarded_one_count_or_are_stated(cluster, directory):
+    ingress, egress = (3, 3, INTERNAL_INTERFACE), (4, INTERNAL_INTERFACE, 4)
+    datagrams = [make_datagram(1, index, index // 2, (ingress, egress)[index % 2], index // 2)
+                 for index in range(40)]
+    datagrams += [make_datagram(1, 40 + index, 20 + index, egress, 1000 + index)
+                  for index in range(50)]
+
+    result = run_collect(
+        cluster, "--input-format=sflow", write_capture(directory / "0.pcap", datagrams))
+
+    check_exact_or_stated(wait_for_command_counts(cluster, result), 70)
