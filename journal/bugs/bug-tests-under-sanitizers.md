@@ -1,4 +1,4 @@
-# Five tests failed under sanitizers, three of them only because the build is slow
+# Tests that failed under sanitizers, three of them only because the build is slow
 
 Found by a model, in the sanitizer runs before 0.5.0. No product code was at fault, and none changed.
 
@@ -13,3 +13,4 @@ Found by a model, in the sanitizer runs before 0.5.0. No product code was at fau
 The last three could also have failed in a release build on a busy machine.
 
 `backup_fuzzer` was outdated too: it required every manifest to parse, but one of a later feature version is refused by design. It now requires that refusal.
+`test_smaller_node_refuses_an_earlier_table_that_exceeds_its_memory` counted the memory of the sanitizer. Like the other memory tests, it now checks the resident size only without one.

@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 from harness.api import Api
-from harness.processes import wait_until
+from harness.processes import is_sanitizer_build, wait_until
 from harness.reference import make_headers
 
 SMALL_LIMIT_MIB = 192
@@ -39,5 +39,6 @@ def test_smaller_node_refuses_an_earlier_table_that_exceeds_its_memory(start_clu
     assert response.status == 413 or response.json["valid_packets"] == 1 << 22
     response = small_node.request("GET", QUERY_TARGET)
 
-    assert small_node.get_json("/v1/node")["peak_resident_bytes"] >> 20 <= SMALL_LIMIT_MIB
+    peak_bytes = small_node.get_json("/v1/node")["peak_resident_bytes"]
+    assert peak_bytes >> 20 <= SMALL_LIMIT_MIB or is_sanitizer_build()
     assert response.status == 413 and "too much for node=0" in response.json["message"]
