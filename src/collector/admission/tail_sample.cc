@@ -28,6 +28,8 @@ constexpr std::size_t kMaxDuplicateCount = 3;
 
 // Where hashes recur, fewer unique ones can match by chance.
 constexpr std::size_t kMinVoteCount = 4;
+// The ratio of a whole search of 750 ms to half the jitter.
+constexpr std::int64_t kTolerancesPerPeriod = 30;
 
 // A path that reorders packets has the consecutive keys within this many.
 constexpr std::size_t kUnorderedKeyCount = 24;
@@ -268,15 +270,32 @@ bool TailSearch::is_periodic(std::int64_t delay) const {
 }
 
 std::size_t TailSearch::count_votes(std::int64_t delay) const {
+  Votes votes = tally_votes(delay, kMaxDelayJitter / 2);
+  // Where hashes recur, a short input has many of them by chance, and all within the jitter.
+  const std::int64_t tolerance = subtract_times(period_.end, period_.begin) / kTolerancesPerPeriod;
+  if (votes.has_recurring_hash && std::cmp_less(tolerance, kMaxDelayJitter / 2) &&
+      (votes.missing_count > 0 || 3 * votes.recurring_count >= votes.unique_count)) {
+    votes = tally_votes(delay, tolerance);
+  }
+  return votes.unique_count > votes.missing_count &&
+                 (votes.unique_count >= kMinVoteCount || !votes.has_recurring_hash)
+             ? votes.unique_count
+             : 0;
+}
+
+TailSearch::Votes TailSearch::tally_votes(std::int64_t delay, std::int64_t tolerance) const {
   std::set<std::uint32_t> unique_hashes;
-  std::size_t missing_count = 0;
-  bool has_recurring_hash = has_recurring_hash_;
+  std::set<std::uint32_t> recurring_hashes;
+  Votes votes{.has_recurring_hash = has_recurring_hash_};
   for (const RecordKey& key : sample_) {
     const Occurrences& found = occurrences_.at(key.hash);
     const bool has_delay = std::ranges::any_of(found.times, [&](CaptureTime time) {
-      return std::abs(subtract_times(time, key.time) - delay) <= std::int64_t{kMaxDelayJitter / 2};
+      return std::abs(subtract_times(time, key.time) - delay) <= tolerance;
     });
-    has_recurring_hash |= found.count > (has_delay ? 1 : 0);
+    votes.has_recurring_hash |= found.count > (has_delay ? 1 : 0);
+    if (found.count > 1) {
+      recurring_hashes.insert(key.hash);
+    }
     if (has_delay) {
       if (found.count == 1 && found.sample_count == 1) {
         unique_hashes.insert(key.hash);
@@ -284,13 +303,12 @@ std::size_t TailSearch::count_votes(std::int64_t delay) const {
     } else if (found.count <= kMaxOccurrenceCount &&
                subtract_times(period_.begin, key.time) <= delay &&
                delay <= subtract_times(period_.end, key.time)) {
-      ++missing_count;
+      ++votes.missing_count;
     }
   }
-  const std::size_t vote_count = unique_hashes.size();
-  return vote_count > missing_count && (vote_count >= kMinVoteCount || !has_recurring_hash)
-             ? vote_count
-             : 0;
+  votes.unique_count = unique_hashes.size();
+  votes.recurring_count = recurring_hashes.size();
+  return votes;
 }
 
 bool TailSearch::is_significant(const SequenceMatch& match) const {

@@ -88,11 +88,19 @@ class TailSearch {
     bool is_ordered = true;
   };
 
+  struct Votes {
+    std::size_t unique_count = 0;     // Hashes that occur once, and have the delay.
+    std::size_t missing_count = 0;    // Keys that the input should have with the delay, and lacks.
+    std::size_t recurring_count = 0;  // Hashes that the input has several times.
+    bool has_recurring_hash = false;
+  };
+
   void match_last_keys(const RecordKey& key);
   // Whether the sample's own traffic repeats its last keys after `delay`.
   [[nodiscard]] bool is_periodic(std::int64_t delay) const;
   // Returns the number of unique hashes that have `delay`, or 0 if they prove nothing.
   [[nodiscard]] std::size_t count_votes(std::int64_t delay) const;
+  [[nodiscard]] Votes tally_votes(std::int64_t delay, std::int64_t tolerance) const;
   // Whether the frequencies of its hashes exclude that the match is a coincidence.
   [[nodiscard]] bool is_significant(const SequenceMatch& match) const;
 
