@@ -89,6 +89,10 @@ def test_time_of_a_download_is_not_part_of_retry_timeout(running_url, monkeypatc
     client = transport.Transport([running_url], None, None, LONG_TIMEOUT_SECONDS, 60)
 
     assert client.send_request("/v1/test", {}, bytes(3), read_body) == b"3"
+    failure_seconds.extend([45] * 10)
+    with pytest.raises(transport.UnavailableError):
+        client.send_request("/v1/test", {}, bytes(3), read_body)
+    assert len(failure_seconds) == 6
 
 
 def test_stalled_response_is_awaited_for_as_long_as_it_has_been_arriving(monkeypatch):

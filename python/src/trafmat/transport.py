@@ -97,21 +97,21 @@ class Transport:
         ready_times = [0.0] * node_count  # When each node may be called again.
         failure: TrafmatError | None = None
         node_index = self._node_index
+        max_body_seconds = 0.0  # The longest download does not count toward the deadline.
 
-        def read_body_and_extend_deadline(response: Any) -> T:
-            """The cluster is not unavailable while it sends a body."""
-            nonlocal deadline
+        def read_and_time_body(response: Any) -> T:
+            nonlocal max_body_seconds
             start_time = time.monotonic()
             try:
                 return read_body(response)
             finally:
                 if deadline is not None:
-                    deadline += time.monotonic() - start_time
+                    max_body_seconds = max(max_body_seconds, time.monotonic() - start_time)
 
         while True:
             url = self._urls[node_index]
             try:
-                return self._call_node(url + target, body, read_body_and_extend_deadline)
+                return self._call_node(url + target, body, read_and_time_body)
             except UnavailableError as error:
                 failure = error
                 ready_times[node_index] = time.monotonic() + error.retry_after
@@ -128,7 +128,7 @@ class Transport:
             successors = [(node_index + step + 1) % node_count for step in range(node_count)]
             node_index = min(successors, key=lambda index: max(ready_times[index], now))
             self._node_index = node_index
-            if max(ready_times[node_index], now) >= deadline:
+            if max(ready_times[node_index], now) >= deadline + max_body_seconds:
                 raise failure
             time.sleep(max(backoff_seconds, ready_times[node_index] - now))
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
