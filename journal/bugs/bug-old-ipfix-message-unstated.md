@@ -8,3 +8,4 @@
 - **Test:** `test_ipfix_message_that_a_later_command_repeats_is_stated`.
 - **Limits:** A copy that looks like a restart is not stated by this rule, nor is the first datagram of an sFlow agent with a low uptime.
 - **Cost:** None.
+- **A further tester** found that the repair for large messages compared sequence numbers without their wrap (`test_message_that_repeats_after_the_sequence_wraps_counts_once_or_is_stated`).

@@ -9,3 +9,4 @@
 - **Not covered:** while other nodes are down, the wrong clocks can be most of those that run.
 - **A second tester** lost packets at a cold start: the wrong host's three nodes started first and agreed, and the next three inherited that time in the tie. A first majority must now be one of all nodes that are not drained
   (`ClockSamplesTest.HostThatStartsFirstIsNoMajority`; the tester's script passes). Until then a tie takes the earlier clock. That costs a node 3 s before its first frame if it starts while half of the nodes are down.
+- **A third tester** found the price of that tie: if a correct host and one that is behind start first, the early clock stamps the frames. I kept the fix, because a clock that is ahead deletes every feed's packets, and this one only those of the tie. It is a known issue.

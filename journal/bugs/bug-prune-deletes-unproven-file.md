@@ -8,3 +8,4 @@
 - **Rejected:** the log's truncations would prove more files, but a rebuild of etcd forgets them, so this rule would still be needed.
 - **Test:** `test_rollback_drops_a_lost_file_only_if_it_discards_its_records`. No test has such a file of another log or with lost parts.
 - **Cost:** that backup's disk space, until retention passes the loss or the operator deletes its manifest.
+- **A third tester** found that a rebuild of etcd can lose a feed's end without changing its `rollback_epoch`. A change of any log's now counts for all logs (`test_prune_keeps_the_only_copy_of_an_end_that_a_rebuild_has_lost`). I first compared the lost periods, but such a feed has none.

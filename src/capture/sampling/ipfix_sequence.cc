@@ -60,10 +60,11 @@ bool IpfixSequence::is_old_message(const Message& message) const {
   const bool has_earlier_time =
       message.export_time < export_time_ && export_time_ - message.export_time <= kMaxDelaySeconds;
   // An exporter that numbers its messages wrongly stays within one message of next_sequence_.
-  const bool has_earlier_number = next_sequence_ && message.export_time <= export_time_ &&
-                                  *next_sequence_ - message.sequence > kMaxMessageRecordCount &&
-                                  (!last_sequence_ || message.sequence < *last_sequence_) &&
-                                  !is_restart(message, true);
+  const bool has_earlier_number =
+      next_sequence_ && message.export_time <= export_time_ &&
+      *next_sequence_ - message.sequence > kMaxMessageRecordCount &&
+      (!last_sequence_ || static_cast<std::int32_t>(message.sequence - *last_sequence_) < 0) &&
+      !is_restart(message, true);
   return next_sequence_ && (has_earlier_time || has_earlier_number) &&
          message.sequence - first_sequence_ < *next_sequence_ - first_sequence_ &&
          std::ranges::none_of(gaps_, has_message) &&

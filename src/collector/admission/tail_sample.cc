@@ -274,7 +274,8 @@ std::size_t TailSearch::count_votes(std::int64_t delay) const {
   // Where hashes recur, a short input has many of them by chance, and all within the jitter.
   const std::int64_t tolerance = subtract_times(period_.end, period_.begin) / kTolerancesPerPeriod;
   if (votes.has_recurring_hash && std::cmp_less(tolerance, kMaxDelayJitter / 2) &&
-      (votes.missing_count > 0 || 3 * votes.recurring_count >= votes.unique_count)) {
+      (is_instantaneous() || votes.missing_count > 0 ||
+       3 * votes.recurring_count >= votes.unique_count)) {
     votes = tally_votes(delay, tolerance);
   }
   return votes.unique_count > votes.missing_count &&
@@ -283,10 +284,14 @@ std::size_t TailSearch::count_votes(std::int64_t delay) const {
              : 0;
 }
 
+bool TailSearch::is_instantaneous() const {
+  return subtract_times(period_.end, period_.begin) <= 2 * kMaxDuplicateDelay;
+}
+
 TailSearch::Votes TailSearch::tally_votes(std::int64_t delay, std::int64_t tolerance) const {
   std::set<std::uint32_t> unique_hashes;
   std::set<std::uint32_t> recurring_hashes;
-  Votes votes{.has_recurring_hash = has_recurring_hash_};
+  Votes votes{.has_recurring_hash = has_recurring_hash_ || is_instantaneous()};
   for (const RecordKey& key : sample_) {
     const Occurrences& found = occurrences_.at(key.hash);
     const bool has_delay = std::ranges::any_of(found.times, [&](CaptureTime time) {
@@ -297,7 +302,8 @@ TailSearch::Votes TailSearch::tally_votes(std::int64_t delay, std::int64_t toler
       recurring_hashes.insert(key.hash);
     }
     if (has_delay) {
-      if (found.count == 1 && found.sample_count == 1) {
+      if (found.count == 1 && found.sample_count == 1 &&
+          (!is_instantaneous() || found.key_count <= kMaxDuplicateCount)) {
         unique_hashes.insert(key.hash);
       }
     } else if (found.count <= kMaxOccurrenceCount &&

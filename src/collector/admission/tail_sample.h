@@ -100,6 +100,8 @@ class TailSearch {
   [[nodiscard]] bool is_periodic(std::int64_t delay) const;
   // Returns the number of unique hashes that have `delay`, or 0 if they prove nothing.
   [[nodiscard]] std::size_t count_votes(std::int64_t delay) const;
+  // Whether the keys are so close that a hash that recurs looks like the copies of a mirror port.
+  [[nodiscard]] bool is_instantaneous() const;
   [[nodiscard]] Votes tally_votes(std::int64_t delay, std::int64_t tolerance) const;
   // Whether the frequencies of its hashes exclude that the match is a coincidence.
   [[nodiscard]] bool is_significant(const SequenceMatch& match) const;

@@ -69,8 +69,15 @@ UnixMicros get_point_time(const HistoryRequest& request, const HistoryPoint& poi
   return request.selector && !point.selection ? point.step.from : point.step.to;
 }
 
-json::object make_point_json(const HistoryRequest& request, const HistoryPoint& point) {
-  json::object output{{"time", format_time(get_point_time(request, point))}};
+json::object make_point_json(const HistoryRequest& request, const std::vector<HistoryPoint>& points,
+                             std::size_t index) {
+  const HistoryPoint& point = points[index];
+  UnixMicros time = get_point_time(request, point);
+  // An expired point has the start of its step, which can be the time of the preceding point.
+  if (index > 0 && !point.selection && time == get_point_time(request, points[index - 1])) {
+    ++time;
+  }
+  json::object output{{"time", format_time(time)}};
   json::object step{{"from", format_time(point.step.from)}, {"to", format_time(point.step.to)}};
   if (request.selector) {
     step["skipped_windows"] = point.selection ? count_skipped_windows(point) : 0;
@@ -294,7 +301,7 @@ std::string serialize_history(const HistoryRequest& request, const History& hist
   }
   return serialize_with_array(
       std::move(output), "points", history.points.size(),
-      [&](std::size_t index) { return make_point_json(request, history.points[index]); });
+      [&](std::size_t index) { return make_point_json(request, history.points, index); });
 }
 
 }  // namespace trafmat

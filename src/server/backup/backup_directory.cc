@@ -98,6 +98,14 @@ Result<SharedBytes> read_exactly(int descriptor, std::uint64_t offset, std::size
   return std::move(buffer).share();
 }
 
+// A rebuild of etcd can lose the end of any log, but changes only the publisher's rollback_epoch.
+bool has_rollback(const wire::BackupManifest& earlier, const wire::BackupManifest& later) {
+  return std::ranges::any_of(earlier.logs(), [&](const BackupLog& log) {
+    const auto other = std::ranges::find(later.logs(), log.id(), &BackupLog::id);
+    return other != later.logs().end() && other->rollback_epoch() != log.rollback_epoch();
+  });
+}
+
 }  // namespace
 
 std::string serialize_backup_manifest(const wire::BackupManifest& manifest) {
@@ -276,8 +284,7 @@ Result<std::vector<Path>> BackupDirectory::prune_files(const wire::BackupManifes
     std::vector<OffsetRange> ranges = list_missing_sequences(*later);
     // A takeover or a recovery may have lost the log's end. A restore discards it on purpose.
     if ((earlier.cluster_id() == 0 || earlier.cluster_id() == manifest.cluster_id()) &&
-        (later->rollback_epoch() != log.rollback_epoch() ||
-         later->sequence_end() < log.sequence_end())) {
+        (has_rollback(earlier, manifest) || later->sequence_end() < log.sequence_end())) {
       ranges = {{later->sequence_floor(), UINT64_MAX}};
     }
     return std::ranges::any_of(ranges, [&](OffsetRange range) {

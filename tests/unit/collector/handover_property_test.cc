@@ -294,6 +294,33 @@ TEST(HandoverPropertyTest, FollowerThatTakesOverAgainRepeatsNoPacket) {
   });
 }
 
+TEST(HandoverPropertyTest, ShortFileOfFlowsWithoutIpIdsIsASecondCaptureOnlyIfItRepeatsPackets) {
+  check_scenarios([](Scenario& scenario) {
+    // Of 2^14 flows, the low numbers have most packets.
+    scenario.packets.clear();
+    for (std::int64_t time = 0; time < 100 * kMillisecond; time += 4) {
+      const std::int64_t flow = scenario.draw_number(0, 1 << scenario.draw_number(1, 14));
+      scenario.packets.push_back(
+          {time, static_cast<std::uint32_t>(flow * 0x9E3779B1), scenario.packets.size()});
+    }
+    const bool repeats_packets = scenario.draw_number(0, 3) == 0;
+    const std::int64_t begin = (repeats_packets ? 38 : 50) * kMillisecond;
+    const Packets captured = scenario.capture_packets(0, 40 * kMillisecond, 0, 0);
+    const std::int64_t duration = repeats_packets || scenario.draw_number(0, 1) == 0
+                                      ? scenario.draw_number(10 * kMillisecond, 50 * kMillisecond)
+                                      : 1 << scenario.draw_number(3, 12);
+    const Packets later =
+        scenario.capture_packets(begin, begin + duration, repeats_packets ? 100 * kMillisecond : 0,
+                                 repeats_packets ? 20 : 0);
+
+    scenario.run_collector({Kind::kFollower, 1}, captured);
+    scenario.run_collector({Kind::kFollower, 2}, later);
+
+    EXPECT_EQ(scenario.count_duplicates(), 0U);
+    EXPECT_TRUE(repeats_packets || scenario.sent_indexes.size() == captured.size() + later.size());
+  });
+}
+
 TEST(HandoverPropertyTest, NextDirectoryAndRestartsDiscardNothing) {
   check_scenarios([](Scenario& scenario) {
     const Kind first_kind = scenario.draw_element({Kind::kFollower, Kind::kPipe});
