@@ -101,3 +101,17 @@ One further run was lost, about 15 core-hours: I put two runs into one command, 
 
 **Question,** which one machine cannot answer because it carries a sixth of the rate: are `exchange`, `exchange-failover` and `attack` valid at 2 billion packets/s on the frozen source, with the whole oracle?
 The README states these figures. 28 servers and 16 collector machines are the smallest cluster that has carried the rate. Each set is kept as it comes, and every run is reported.
+
+Two sets, 122 core-hours, on `53556907`. No run was valid, and all 220 checked answers of 0.5.0, up to level 27, were exact. [Performance](../docs/reference/performance.md#separate-machines) has the rows.
+I gave the first set back after its two runs, because 0.4.0 collapsed on it too, so `exchange-failover` and `attack` ran only on the better set.
+
+| Set | Run | Stolen | ns: all, collectors, nodes, their queries | p99 in ms: newest merged, earlier merged, one feed, open, subset | What failed |
+|---|---|---|---|---|---|
+| 10 | `exchange` | 32 | 66, 18, 46, 14 | Refused, refused, 15,312, refused, refused | The scan's collector had half of its cores stolen. Five reliefs and eleven moves of tiles; 2.7 million reads of remote parts |
+| 10 | 0.4.0, 40 s | 64 | 71, 19, 51, 17 | All refused | The same collector, and every median above 23 s |
+| 11 | `exchange` | 6 | 54, 16, 37, 19 | 373, 528, 430, 1,275, 753 | One node's share fell to 58% at 24 s, and a level-27 window that sealed at 26 s took 6.3 s. |
+| 11 | `exchange-failover` | 7 | 55 | 805, 647, 558, 1,724, 1,016 | The slowest query took 2.8 s even before the first fault. |
+| 11 | `attack` | 7 | 60, 17, 42, 22 | 946, 1,246, 1,094, 3,097, 858 | One relief, and six moves of tiles |
+
+Set 11 lost few cores, and still took 54 ns, where earlier sets took 42 to 46. I ran no earlier build on it, so only the [comparison on one machine](release-0.5.0.md) says that the code is not the cause.
+What stands in the way is unchanged: items 1, 3 and 4 above.

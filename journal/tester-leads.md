@@ -112,3 +112,44 @@ Leads:
 - Large `.hdrx` batches often wait 2 s on an idle node of 192 MiB. By reading, nodes that encode layers for each other could wait for each other's memory, and a supervisor's restart lets a replaced process retake its id.
 - The pinned seeds of `log_simulation_test.cc` probably no longer reach their situations, because the checkpoints have grown.
 - Not tried: a real memory limit (the machine's cgroup was not ours to change); full disks or retention with an accepted loss; clock steps with retention or with 0.4.0; VLAN, GRE and Geneve devices.
+
+## Testers before release 0.5.0
+
+Three independent testers (models) tried the system as a whole, and the others the fixes that followed. [The promise check](promises-0.5.0.md) and the [release's checks](release-0.5.0.md) have their own entries.
+
+| Tester | Finds | What held |
+|---|---|---|
+| Core | 5, one a loss by a wrong clock | 68 faults and 10.7 billion packets with retention and jobs; 2,375 recomputed answers, 321 of them above 2^27 packets |
+| Clients | 9, seven of them regressions against 0.4.0 | 57 rounds of faults with both releases; 67 collectors with spools; 708 inputs that count as in 0.4.0 |
+| Operator | 4 | 50 faults and 15 changes of the release; 213 restarts of nine kinds of collector during the upgrade and the way back |
+| Fixes of collectors | 11, eight from the fixes | 30 rotations with the real tcpdump and logrotate |
+| Fixes of queries, clients and spools | 6, three from the fixes | 13,087 relative times over 24 restarts with a wrong clock |
+| Fixes of storage and clocks | 6, one from the fixes | 349 reveals under faults; 86 prunes under retention |
+| Second fixes of collectors | 7, six from the fixes | 2.66 million packets through 41 stops of a follower |
+| The last fixes before the freeze | 4, three from the fixes | 16 cases of the earlier testers |
+
+A first tester of the storage fixes got a checkout without them, by my mistake, and could only read them. Two of its leads were finds of the next one.
+
+The pattern of the earlier passes held: 21 of the 34 finds in fixes were caused by them. Reading a pcap file after `copytruncate` is one more inference from the input, and it had five regressions of its own in two passes.
+Looking for what worked in 0.4.0 and fails now was the most productive instruction, with seven finds in code that two passes had already tested.
+
+Leads:
+
+- After all clocks step back by 60 s, a history can show busy steps with `peak_cuts=0` and none skipped (seen).
+- By reading, the retention of summaries and rollups uses the clock before it is confirmed; 103 restarts did not hit that.
+- After an accepted loss, any degraded segment makes the status advise a forced takeover (seen), and by reading `TrafmatSegmentsUnavailable` keeps firing.
+- A rebuild of etcd turns a lost first segment into a retention floor (seen). `recover` refused a disk whose node had restarted without free inodes, on tmpfs.
+- An upload is cut at 60 s with only "end of stream". A macvlan's full broadcast queue may be a false loss.
+- With `--mtu`, a merged packet of exactly one receiver's MSS without PSH may select the wrong size.
+- Not tried: a full backup destination, a real memory limit, VLAN, GRE and Geneve devices (this kernel has none), and inherited audit keys after a rebuild of etcd.
+
+Changed tests that a second reader judged weaker:
+
+| Test | Finding |
+|---|---|
+| `test_earlier_handshake_is_one_loss_per_run_...` | Its input changed. The former one now gives 28 stated losses instead of 3. |
+| `test_record_from_an_etcd_outage_outlasts_its_replicas` | It checks the listing, and no longer removes the holders. |
+| `test_smaller_node_refuses_an_earlier_table_...` | Its table has half the size. The former one is an expected failure. |
+| `QueriesOfAllNodesShareTheCallsToManyLeaders` | It accepts any one round within 120 s. |
+| `RetentionDeletesSegmentsBelowRecordedFloor` | It no longer has a segment above the limit. Those came only by chance, and failed 17 of 492 runs under contention; none of 240 fails now. |
+| `test_rollback_caches.py` | It passes if only one node has saved the count. |

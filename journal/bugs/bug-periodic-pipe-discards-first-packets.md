@@ -15,3 +15,5 @@ This bug is open. Its fix was reverted, because it brought a silent double count
 No rule on the stored sample can work. If a successor is shorter than two periods, the predecessor's last packets occur in it once. They are either periodic packets of a continuation,
 or distinct packets of a second capture, and only their occurrences one period before the predecessor's end tell which. The sample has those only within its last 256 to 511 keys.
 A fix must keep 750 ms of keys in each running collector, and search them at every commit.
+
+**Cost.** None: the change was reverted.

@@ -14,3 +14,5 @@ The last three could also have failed in a release build on a busy machine.
 
 `backup_fuzzer` was outdated too: it required every manifest to parse, but one of a later feature version is refused by design. It now requires that refusal.
 `test_smaller_node_refuses_an_earlier_table_that_exceeds_its_memory` counted the memory of the sanitizer. Like the other memory tests, it now checks the resident size only without one.
+
+**Cost.** None: only tests changed.
