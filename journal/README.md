@@ -218,6 +218,11 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [test-changes-restored](test-changes-restored.md) | Flaky tests and their causes, earlier releases in CI, and the outcome of each weakened check |
 | [test-changes-failover](test-changes-failover.md) | The same check after standbys, hedges and zones; one known issue restored |
 | [test-changes-scale](test-changes-scale.md) | The same check after cells, bytes and reports; one test and two known issues are weaker |
-| [tester-leads](tester-leads.md) | Eleven testers (models) after 0.4.0: what held, and the leads that remain |
+| [release-0.5.0](release-0.5.0.md) | The upgrade from 0.4.0, the bug scripts and the installation |
+| [checks-0.5.0](checks-0.5.0.md), [promises-0.5.0](promises-0.5.0.md) | Sanitizers, fuzzers and simulations, and the promises under random faults |
+| [performance-0.5.0](performance-0.5.0.md) | 0.71 of 0.4.0's CPU time with bytes and ports, and 0.90 to 1.07 without |
+| [undecidability-review](undecidability-review.md) | An independent check of the proofs: three are wrong or too wide |
+| [cluster-known-issue-tests](cluster-known-issue-tests.md) | Which known issues of the cluster reproduce, and the weakened checks that are not restored |
+| [tester-leads](tester-leads.md) | The testers (models) after 0.4.0: what held, and the leads that remain |
 | [checks-0.4.0](checks-0.4.0.md) | Sanitizers, fuzzers, simulations, bug scripts and changed tests before 0.4.0; two fixes and one open liveness bug |
 | [full-size-runs](full-size-runs.md) | The first valid run at 2 billion packets/s, all the others, and what stands in the way |

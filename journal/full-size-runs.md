@@ -113,5 +113,5 @@ I gave the first set back after its two runs, because 0.4.0 collapsed on it too,
 | 11 | `exchange-failover` | 7 | 55 | 805, 647, 558, 1,724, 1,016 | The slowest query took 2.8 s even before the first fault. |
 | 11 | `attack` | 7 | 60, 17, 42, 22 | 946, 1,246, 1,094, 3,097, 858 | One relief, and six moves of tiles |
 
-Set 11 lost few cores, and still took 54 ns, where earlier sets took 42 to 46. I ran no earlier build on it, so only the [comparison on one machine](release-0.5.0.md) says that the code is not the cause.
+Set 11 lost few cores, and still took 54 ns, where earlier sets took 42 to 46. I ran no earlier build on it, so only the [comparison on one machine](performance-0.5.0.md) says that the code is not the cause.
 What stands in the way is unchanged: items 1, 3 and 4 above.
