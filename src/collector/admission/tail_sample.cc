@@ -31,6 +31,9 @@ constexpr std::size_t kMinVoteCount = 4;
 // The ratio of a whole search of 750 ms to half the jitter.
 constexpr std::int64_t kTolerancesPerPeriod = 30;
 
+constexpr double kMaxCoincidenceProbability = 1e-6;
+constexpr std::size_t kMaxSampledHashCount = 4096;
+
 // A path that reorders packets has the consecutive keys within this many.
 constexpr std::size_t kUnorderedKeyCount = 24;
 constexpr std::size_t kMinUnorderedHashCount = 10;
@@ -187,6 +190,9 @@ void TailSearch::add_key(const RecordKey& key) {
     has_recurring_hash_ |=
         !may_be_duplicate(first_times_.try_emplace(key.hash, key.time).first->second, key.time);
   }
+  if ((key.hash & sampling_mask_) == 0) {
+    sample_hash(key);
+  }
   if (!hash_filter_[key.hash % hash_filter_.size()]) {
     return;
   }
@@ -202,6 +208,18 @@ void TailSearch::add_key(const RecordKey& key) {
     found.times.push_back(key.time);
   }
   match_last_keys(key);
+}
+
+void TailSearch::sample_hash(const RecordKey& key) {
+  if (SampledHash& entry = sampled_hashes_[key.hash];
+      entry.count == 0 || !may_be_duplicate(entry.time, key.time)) {
+    entry = {entry.count + 1, key.time};
+  }
+  if (sampled_hashes_.size() > kMaxSampledHashCount) {
+    sampling_mask_ = (2 * sampling_mask_) + 1;
+    std::erase_if(sampled_hashes_,
+                  [&](const auto& entry) { return (entry.first & sampling_mask_) != 0; });
+  }
 }
 
 void TailSearch::match_last_keys(const RecordKey& key) {
@@ -274,8 +292,7 @@ std::size_t TailSearch::count_votes(std::int64_t delay) const {
   // Where hashes recur, a short input has many of them by chance, and all within the jitter.
   const std::int64_t tolerance = subtract_times(period_.end, period_.begin) / kTolerancesPerPeriod;
   if (votes.has_recurring_hash && std::cmp_less(tolerance, kMaxDelayJitter / 2) &&
-      (is_instantaneous() || votes.missing_count > 0 ||
-       3 * votes.recurring_count >= votes.unique_count)) {
+      (is_instantaneous() || may_be_coincidence(votes.unique_count))) {
     votes = tally_votes(delay, tolerance);
   }
   return votes.unique_count > votes.missing_count &&
@@ -290,7 +307,6 @@ bool TailSearch::is_instantaneous() const {
 
 TailSearch::Votes TailSearch::tally_votes(std::int64_t delay, std::int64_t tolerance) const {
   std::set<std::uint32_t> unique_hashes;
-  std::set<std::uint32_t> recurring_hashes;
   Votes votes{.has_recurring_hash = has_recurring_hash_ || is_instantaneous()};
   for (const RecordKey& key : sample_) {
     const Occurrences& found = occurrences_.at(key.hash);
@@ -298,9 +314,6 @@ TailSearch::Votes TailSearch::tally_votes(std::int64_t delay, std::int64_t toler
       return std::abs(subtract_times(time, key.time) - delay) <= tolerance;
     });
     votes.has_recurring_hash |= found.count > (has_delay ? 1 : 0);
-    if (found.count > 1) {
-      recurring_hashes.insert(key.hash);
-    }
     if (has_delay) {
       if (found.count == 1 && found.sample_count == 1 &&
           (!is_instantaneous() || found.key_count <= kMaxDuplicateCount)) {
@@ -313,12 +326,25 @@ TailSearch::Votes TailSearch::tally_votes(std::int64_t delay, std::int64_t toler
     }
   }
   votes.unique_count = unique_hashes.size();
-  votes.recurring_count = recurring_hashes.size();
   return votes;
 }
 
+bool TailSearch::may_be_coincidence(std::size_t vote_count) const {
+  // A packet of the same traffic occurs once in the input about as often as one of its own does in
+  // the rest of it (Good-Turing).
+  const auto pair_count = static_cast<double>(std::ranges::count(
+      sampled_hashes_ | std::views::values, std::size_t{2}, &SampledHash::count));
+  const double share =
+      2 * (pair_count + 1) * (sampling_mask_ + 1.0) / static_cast<double>(key_count_);
+  double probability = 1;
+  for (std::size_t index = 0; index < vote_count; ++index) {
+    probability *=
+        share * static_cast<double>(occurrences_.size() - index) / static_cast<double>(index + 1);
+  }
+  return probability >= kMaxCoincidenceProbability;
+}
+
 bool TailSearch::is_significant(const SequenceMatch& match) const {
-  constexpr double kMaxCoincidenceProbability = 1e-6;
   const auto key_count = static_cast<double>(key_count_);
   double probability = match.key_count == consecutive_count_ ? key_count : 1;
   if (!match.is_ordered) {

@@ -89,12 +89,17 @@ class TailSearch {
   };
 
   struct Votes {
-    std::size_t unique_count = 0;     // Hashes that occur once, and have the delay.
-    std::size_t missing_count = 0;    // Keys that the input should have with the delay, and lacks.
-    std::size_t recurring_count = 0;  // Hashes that the input has several times.
+    std::size_t unique_count = 0;   // Hashes that occur once, and have the delay.
+    std::size_t missing_count = 0;  // Keys that the input should have with the delay, and lacks.
     bool has_recurring_hash = false;
   };
 
+  struct SampledHash {
+    std::size_t count = 0;  // Counts the copies of a mirror port once.
+    CaptureTime time = 0;
+  };
+
+  void sample_hash(const RecordKey& key);
   void match_last_keys(const RecordKey& key);
   // Whether the sample's own traffic repeats its last keys after `delay`.
   [[nodiscard]] bool is_periodic(std::int64_t delay) const;
@@ -103,6 +108,8 @@ class TailSearch {
   // Whether the keys are so close that a hash that recurs looks like the copies of a mirror port.
   [[nodiscard]] bool is_instantaneous() const;
   [[nodiscard]] Votes tally_votes(std::int64_t delay, std::int64_t tolerance) const;
+  // Whether that many hashes of the sample can occur once in an input that repeats no packet.
+  [[nodiscard]] bool may_be_coincidence(std::size_t vote_count) const;
   // Whether the frequencies of its hashes exclude that the match is a coincidence.
   [[nodiscard]] bool is_significant(const SequenceMatch& match) const;
 
@@ -112,10 +119,12 @@ class TailSearch {
   std::array<bool, 4096> hash_filter_{};              // By their low bits.
   std::array<std::uint32_t, TailSampler::kConsecutiveKeyCount> last_hashes_{};  // A ring.
   std::vector<SequenceMatch> sequence_matches_;
-  std::vector<const Occurrences*> last_occurrences_;  // Of the distinct consecutive hashes.
-  std::size_t unordered_match_end_ = 0;               // As Occurrences::last_end.
-  std::map<std::uint32_t, CaptureTime> first_times_;  // By the hashes of the first keys.
-  bool has_recurring_hash_ = false;                   // Among those, or in the sample.
+  std::vector<const Occurrences*> last_occurrences_;     // Of the distinct consecutive hashes.
+  std::size_t unordered_match_end_ = 0;                  // As Occurrences::last_end.
+  std::map<std::uint32_t, CaptureTime> first_times_;     // By the hashes of the first keys.
+  bool has_recurring_hash_ = false;                      // Among those, or in the sample.
+  std::map<std::uint32_t, SampledHash> sampled_hashes_;  // Those without a bit of sampling_mask_.
+  std::uint32_t sampling_mask_ = 0;
   std::size_t key_count_ = 0;
   CaptureRange period_;  // Of the added keys.
 };
