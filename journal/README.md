@@ -208,7 +208,7 @@ day, and [source-layout.md](source-layout.md) maps their paths to today's. [`bug
 | [performance-898e20f](performance-898e20f.md), [scaling-898e20f](scaling-898e20f.md) | 250 million on one machine; 2 billion reachable, but not reliable |
 | [cost-of-fixes](cost-of-fixes.md) | The fixes of 0.3.0 cost 30 to 40% more CPU time |
 | [cost-of-the-ledger](cost-of-the-ledger.md) | No measurable cost in `reference`, and 5,100 more lines |
-| [promises-0.5.0](promises-0.5.0.md) | 733 faults on the frozen source: two regressions that were fixed, and one node above its memory limit |
+| [promises-0.5.0](promises-0.5.0.md) | 803 faults on the frozen source: two regressions that were fixed, and one node above its memory limit |
 | [promises-0.4.0](promises-0.4.0.md) | The 196 promises of that release, and the 649 faults under which they were checked |
 | [promise-check](promise-check.md) | Clients' records under faults are checked against each promise |
 | [tester-0.4.0](tester-0.4.0.md) | An independent test of the runbook and of real capture tools, with five finds |

@@ -2,6 +2,7 @@
 
 An independent tester (a model), who wrote none of the product, ran [the check](promise-check.md) on the frozen source. The [list of 0.4.0](promises-0.4.0.md#the-list) was not rebuilt.
 The first frozen commit, 53556907, violated promises in four ways. 22e71b0a fixes two of them, and every promise held in its 11 runs.
+So it did in 4 runs of under 3 minutes on the last one, 17bd9e8f, which changes the fix of violation 1.
 No run lost an acknowledged batch without a forced takeover, counted one twice, or gave a wrong count for the packets in a log.
 
 ## The release's runs
@@ -10,11 +11,12 @@ No run lost an acknowledged batch without a forced takeover, counted one twice, 
 |---|---|---|---|---|
 | 53556907 | 22 | 520 | 268, 213, 39 | 9 |
 | 22e71b0a | 11 | 213 | 124, 69, 20 | 11 |
+| 17bd9e8f | 4 | 70 | 48, 16, 6 | 4 |
 
-The 733 faults include each of the 67 kinds. Faults that a cluster is too small for are not counted. The records have 310,791 acknowledgements, 105,615 answers
-and 4.3 billion headers, of which 13 million came from spools. 17 runs ended with the restore of a backup. The slowest recovery took 49 s.
+The 803 faults include each of the 67 kinds. Faults that a cluster is too small for are not counted. The records have 324,416 acknowledgements, 110,722 answers
+and 4.4 billion headers, of which 13 million came from spools. 18 runs ended with the restore of a backup. The slowest recovery took 49 s.
 
-Up to eight clusters and their checkers shared 16 cores with each other and with a linter. Those had little idle time, at a load average of up to 156, except for seeds 6345, 6642 and 6844.
+Up to eight clusters and their checkers shared 16 cores with each other and with a linter. Those had little idle time, at a load average of up to 156, except for seeds 6345, 6642 and 6844; it was not measured for 17bd9e8f.
 Seed 6831 ran on four of them. The runs on 22e71b0a are shorter, because only 17 minutes were left, and none has retention.
 
 | Option | Meaning |
@@ -59,12 +61,16 @@ Seed 6831 ran on four of them. The runs on 22e71b0a are shorter, because only 17
 | 22e71b0a | 8 | 6844 | zones=3, rate=300k, stdin-rate=60k, H, R | 11 | 572 | All held |
 | 22e71b0a | 60 | 6641 | zones=4, B, E, scans, 8, rate=50k, stdin-rate=100k, H, 256MiB, T | 8 | 263 | All held |
 | 22e71b0a | 60 | 6642 | zones=3, rate=300k, stdin-rate=40k, 256MiB, T, R, C | 12 | 342 | All held |
+| 17bd9e8f | 3 | 6361 | rate=40k, R | 27 | 0 | All held |
+| 17bd9e8f | 3 | 6362 | rate=60k, H, B, R | 21 | 0 | All held |
+| 17bd9e8f | 8 | 6861 | zones=4, rate=250k, stdin-rate=40k, R | 16 | 379 | All held |
+| 17bd9e8f | 60 | 6661 | zones=3, rate=300k, stdin-rate=40k, 256MiB, T, R | 6 | 308 | All held |
 
 ## Violations
 
 | Number | What happened | Outcome |
 |---|---|---|
-| 1 | A follower of a new directory discarded a short file as a second capture, with a stated loss. It needed no fault, and 0.4.0 did not do it. The report then also names `durability` and every promise that depends on the feed's content. | [Fixed](bugs/bug-short-file-taken-for-second-capture.md) in 22e71b0a: 15 of 132 handovers lost a file on 1b828acd, and none of 132 after the fix. |
+| 1 | A follower of a new directory discarded a short file as a second capture, with a stated loss. It needed no fault, and 0.4.0 did not do it. The report then also names `durability` and every promise that depends on the feed's content. | [Fixed](bugs/bug-short-file-taken-for-second-capture.md) in 22e71b0a: 15 of 132 handovers lost a file on 1b828acd, none of 132 after the fix, and none of 264 on 17bd9e8f. |
 | 2 | A history of level 27 across a rebuild of etcd had a `not_sealed` and an `expired` point with the same time. | [Fixed](bugs/bug-history-repeats-a-time.md) in 22e71b0a |
 | 3 | A window took 5.1 s just after a power loss of all eight nodes, without spare CPU. | A known issue. Seed 6844 had that round twice with idle cores and fewer packets, and took at most 1.4 s. |
 | 4 | One of 60 nodes reached 288 of 256 MiB during `two_disks_lost`, after 13 minutes without scans. It led a feed. | **Open, and the cause is unknown.** Five more such faults in the short seeds 6604 and 6642 did not repeat it. |
@@ -114,7 +120,7 @@ An earlier tester's recorder, with its own oracle, ran on four cores with two ov
 | 1b828acd | 60 | 6007 | zones=4, B, E, 4, rate=300k, stdin-rate=100k, 256MiB, T | 4 | 216 | All held |
 
 Seeds 6003 to 6006 had 15 takeovers that lost data, on 3 to 7 nodes, and seed 6009 had 7 faults with large cuts; all held. As a control, seed 6010 ran the takeovers on 0.4.0 without its required restart.
-It was not healthy 120 s after the third and answered 500, but no answer was wrong. Seeds 6013 to 6017, 6021 to 6024, 6900 and 6950 to 6952 were scripts for violations 1 and 2, their controls, and their fixes.
+It was not healthy 120 s after the third and answered 500, but no answer was wrong. Seeds 6013 to 6017, 6021 to 6024, 6900, 6950 to 6952 and 6960 to 6963 were scripts for violations 1 and 2, their controls, and their fixes.
 
 ## Not covered
 
