@@ -127,10 +127,11 @@ Three independent testers (models) tried the system as a whole, and the others t
 | Fixes of storage and clocks | 6, one from the fixes | 349 reveals under faults; 86 prunes under retention |
 | Second fixes of collectors | 7, six from the fixes | 2.66 million packets through 41 stops of a follower |
 | The last fixes before the freeze | 4, three from the fixes | 16 cases of the earlier testers |
+| The fixes after it, in two passes | 3, all from [one fix](bugs/bug-short-file-taken-for-second-capture.md) | Eight cases of `--prune`; no further discard in 237 random continuations |
 
 A first tester of the storage fixes got a checkout without them, by my mistake, and could only read them. Two of its leads were finds of the next one.
 
-The pattern of the earlier passes held: 21 of the 34 finds in fixes were caused by them. Reading a pcap file after `copytruncate` is one more inference from the input, and it had five regressions of its own in two passes.
+The pattern of the earlier passes held: 24 of the 37 finds in fixes were caused by them. Reading a pcap file after `copytruncate` is one more inference from the input, and it had five regressions of its own in two passes.
 Looking for what worked in 0.4.0 and fails now was the most productive instruction, with seven finds in code that two passes had already tested.
 
 Leads:

@@ -14,4 +14,7 @@
 | Pipes, mostly short and with jitter | 37 of 344; 41 of about 435 | 57 of 344 | 65 of about 435 |
 
 I kept the fix because the discards hit ordinary continuations, which 0.4.0 counted right, and these duplicates need a second capture. Stating a loss in the doubtful cases would be a false loss for 11% or more of those continuations.
-The last version had no tester. Its tests are `test_second_capture_with_a_short_first_file_adds_no_duplicate` and the expected failure beside it.
+`test_second_capture_with_a_short_first_file_adds_no_duplicate` tests the last version, and two expected failures show what it misses.
+
+A last tester compared it with the middle column in 1,034 handovers: 18 were better, and 17 worse. It is worse where the first file has only about 100 packets, even if only a fifth of the flows lack ids (19 to 65 duplicates).
+It is better at high rates, where a miss costs a thousand. So it is a trade, and not a clear gain. The cause is that a decision is forced at the end of the first file, although the next file has the evidence; the search should continue across files.

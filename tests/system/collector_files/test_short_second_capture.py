@@ -18,16 +18,20 @@ def make_capture(packets):
         + struct.pack(">BxHH6xII", 0x45, 52, ip_id, source, 1) for time, source, ip_id in packets)
 
 
-def count_excess_packets(start_cluster, tmp_path, first_file_microseconds, id_flow_interval):
+def make_packets(id_flow_interval):
     """100,000 packets/s. One flow in `id_flow_interval` has IP ids."""
-    cluster = start_cluster(node_count=1)
     generator = random.Random(1)
     packets = []
     for time in range(0, 1_500_000, 10):
         source = 1 + generator.randrange(1 << generator.randint(1, 14))
         ip_id = (source % id_flow_interval == 1) * generator.randrange(1, 2**16)
         packets.append((time, source, ip_id))
-    delayed = sorted((time + 5000 + source * 40503 % 10_000, source, ip_id)
+    return packets
+
+
+def count_excess_packets(start_cluster, tmp_path, packets, first_file_microseconds, min_delay=5000):
+    cluster = start_cluster(node_count=1)
+    delayed = sorted((time + min_delay + source * 40503 % 10_000, source, ip_id)
                      for time, source, ip_id in packets)
     rotation_time = END_MICROSECONDS + first_file_microseconds
     directories = {
@@ -52,4 +56,6 @@ def count_excess_packets(start_cluster, tmp_path, first_file_microseconds, id_fl
 @pytest.mark.parametrize("first_file_microseconds", [20_000, 1_000_000])
 def test_second_capture_with_a_short_first_file_adds_no_duplicate(
         start_cluster, tmp_path, first_file_microseconds):
-    assert count_excess_packets(start_cluster, tmp_path, first_file_microseconds, 2) <= 0
+    packets = make_packets(2)
+
+    assert count_excess_packets(start_cluster, tmp_path, packets, first_file_microseconds) <= 0
