@@ -129,7 +129,10 @@ class Browser:
         """Returns the number of a canvas's columns, below its legend, that contain `color`."""
         return self.driver.execute_script(
             "const canvas = document.querySelector(arguments[0]), columns = new Set();"
-            "const {data} = canvas.getContext('2d').getImageData(0, 40, canvas.width, 1000);"
+            # Chromium logs a warning at the second read of one canvas, so each call reads a copy.
+            "const copy = new OffscreenCanvas(canvas.width || 1, 1000).getContext('2d');"
+            "if (canvas.width && canvas.height) copy.drawImage(canvas, 0, -40);"
+            "const {data} = copy.getImageData(0, 0, copy.canvas.width, 1000);"
             "for (let index = 0; index < data.length; index += 4)"
             "  if (data[index + 3] > 128 && arguments[1].every("
             "      (value, offset) => Math.abs(data[index + offset] - value) < 8))"
